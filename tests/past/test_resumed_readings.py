@@ -110,11 +110,8 @@ class Hasty(Pond):
             self.process.sleep(1000 * self.hangs)
 
 
-SHIFTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1414: a resume doesn't count that step")
-
-
 @pytest.mark.parametrize("hangs", [False, True])
-@pytest.mark.parametrize("often", [(1,), pytest.param((2, 7), marks=SHIFTED)])
+@pytest.mark.parametrize("often", [(1,), (2, 7)])
 def test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named(hangs, often):
     with World(replace(POND, toy=Hasty)) as world, patch.object(Hasty, "hangs", hangs):
         user = start(world)

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import math
 from contextlib import nullcontext
 
+import numpy as np
 import pytest
 
 import livesteer
@@ -241,19 +243,43 @@ def test_a_run_that_has_not_kept_its_last_step_says_so_at_once_and_ends_subscrip
     assert user.call(lambda run: run["row"].sum("level", last_kept=True)).step < world.job.step
 
 
-def test_the_last_step_is_not_used_if_the_solver_was_told_that_nothing_looks(boot):
-    class Careless(Lazy):
+@pytest.mark.parametrize("reduces", [True, False])
+def test_the_last_step_is_kept_if_the_solver_asks_about_looking_before_it_tests_last(boot, reduces):
+    class AskingFirst(Lazy):
         def between_steps(self):
-            self.looking = self.steering.looking
+            self.told = self.steering.looking
+            self.looking = self.told or self._is_last()
 
-    world = boot(toy=Careless, lane="boundary")
+    world = boot(toy=AskingFirst, lane="boundary", reduces=reduces)
     user = world.user("ann").ready()
     run_to(world, 30)
     world.job.end()
     world.until(lambda: world.job.ended, "the run has not ended")
     world.run(0.5)
-    assert any("if last or steering.looking" in line for line in world.story)
-    assert answered(world, user.ask()).reply.step < world.job.step
+    assert world.job.ranks[0].told != reduces
+    assert answered(world, user.ask()).reply.step == world.job.step  # The fixture checks its values.
+
+
+@pytest.mark.parametrize("step", [12.25, np.float32(0.5), math.nan, math.inf, "3", None])
+def test_a_step_that_is_not_a_whole_number_is_refused_and_changes_nothing(step):
+    steering = livesteer.attach()
+    with pytest.raises(livesteer.UsageError, match="To show substeps, count them"):
+        steering.apply(step, 0.1)
+    for whole in (0, 1.0, np.int32(2), np.float64(3)):
+        steering.apply(whole, 0.1)
+        steering.publish(whole, 0.1)
+        assert type(steering.step) is int and steering.step == whole
+
+
+@pytest.mark.parametrize("step", [0, 7])
+def test_a_second_publish_of_a_step_is_refused(step):
+    steering = livesteer.attach()
+    steering.apply(step, 0.1)
+    steering.publish(step, 0.1)
+    with pytest.raises(livesteer.UsageError, match=r"called twice.*give it the next whole number"):
+        steering.publish(step, 0.2)
+    steering.apply(step + 1, 0.2)
+    steering.publish(step + 1, 0.2)
 
 
 def test_apply_is_refused_after_the_last():

@@ -6,6 +6,7 @@ import logging
 import math
 import os
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, ClassVar, NoReturn, TypeVar
 from weakref import ref
 
@@ -33,6 +34,16 @@ from livesteer.tracks.shares import Shelf
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
+
+
+def _whole_step(step: Any) -> int:
+    with suppress(TypeError, ValueError, OverflowError):
+        if int(step) == step:
+            return int(step)
+    raise UsageError(
+        f"apply({step!r}): a step must be a whole number. To show substeps, count them 1, 2, 3 and so on, and give "
+        "the model time as `time`"
+    )
 
 
 class Steering:
@@ -97,7 +108,7 @@ class Steering:
     def looking(self) -> bool:
         """After `agree`: whether `apply` or `publish` may use the objects now. If not, they needn't be up to date.
 
-        It is the same on all ranks. The last boundary always uses them, so write `if last or steering.looking`.
+        It is the same on all ranks. The last step always uses them, so test `looking or last`, in either order.
         """
         self._boundary.excused |= not self._boundary.looking
         self._boundary.lazy = True
@@ -264,11 +275,14 @@ class Steering:
     def apply(self, step: int, time: float | None = None, *, last: bool = False) -> frozenset[str]:
         """Apply the commands that all ranks hold, and return their effects. Collective.
 
-        Call it once a step, when the step is accepted and can't be rolled back. The answer is the same on all
-        ranks, and includes "applied" if any command ran. `time` is the model time that `publish` will be given.
+        Call it once a step, when the step is accepted and can't be rolled back. `step` is a whole number that rises
+        at each call, and `time` is the model time that `publish` will be given. The answer is the same on all ranks,
+        and includes "applied" if any command ran.
         Pass `last` on all ranks at the step with which the job ends. The log then takes no more commands, all that it
         has acked apply here, and `publish` keeps this step for clients. That waits 8 s at most for a gateway.
         """
+        if type(step) is not int:
+            step = _whole_step(step)
         if self._commands.is_last and not self._closed:
             raise UsageError(f"apply({step}) follows apply({self.step}, last=True); pass last only at the final step")
         if self._closed or step <= self.step:
@@ -290,23 +304,23 @@ class Steering:
         if not last:
             return self._boundary.apply(step, time)
         self._commands.is_last = True
-        if not self._boundary.apply_last(step, time):
-            return self._go_on_unkept()
+        self._boundary.apply_last(step, time)
         with self._publisher.bindings:
             return self._commands.apply_rest()
 
     def publish(self, step: int, time: float) -> None:
-        """Show the objects as they are now: keep a frame or answer queries, if either is due. Call it after `apply`."""
+        """Show the objects as they are now, to queries, tracks, records and alarms. Call it once after each `apply`."""
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
         self._time = time if type(time) is float else model_time(time)
-        self._boundary.publish(step, self._time)
+        self._boundary.publish(self.step, self._time)
 
     def checkpoint(self, *, together: bool = False) -> bytes:
-        """What to store with the simulation's own checkpoint, taken after `apply`.
+        """What to store with the simulation's own checkpoint, taken after `publish` or `close`. Save rank 0's.
 
-        It waits for no other rank. To keep tracks, call it on all, and save rank 0's. Each then leaves its part of
-        them in the run's folder. With `together` the call is collective, and rank 0's result holds the tracks whole.
+        With `together` the call is collective, and rank 0's result holds the tracks whole. Otherwise it waits for no
+        other rank, and each leaves its part of the tracks in the run's folder, so all must call it to keep them.
+        One that is taken between `apply` and `publish` is completed by that `publish`, through the run's folder.
         """
         if self._comm.rank == 0 and (lacking := self._objects.parameters_elsewhere()):
             raise UsageError(
@@ -350,16 +364,6 @@ class Steering:
         self._commands.failures.raise_held()
         if self._unsaved and not self._ledger.pending:
             self._unsaved.check(self.step)
-
-    def _go_on_unkept(self) -> frozenset[str]:
-        if self._comm.rank == 0:
-            logger.warning(
-                "step %d is not kept, since steering.looking was false there. At the last step, bring the objects up "
-                "to date without asking: if last or steering.looking",
-                self.step,
-            )
-        self._commands.is_last = False
-        return self._commands.apply_rest()
 
     def _is_in_a_fork(self) -> bool:
         """A child that exits through the solver's `with` or `finally` must leave the run and its ranks alone."""

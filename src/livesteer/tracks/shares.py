@@ -3,7 +3,8 @@
 A solver may call `checkpoint()` on only some ranks, so no rank can wait there for another. Each writes a file in the
 run's folder, and the checkpoint only names them. That folder may be shared, or each machine may have a copy.
 
-    runs/RUN_ID/shares/CHECKPOINT/RANK    the share, and then its CRC-32
+    runs/RUN_ID/shares/CHECKPOINT/RANK            the share, and then its CRC-32
+    runs/RUN_ID/shares/CHECKPOINT/(RANKS + RANK)  likewise, if a `publish` has followed (early_checkpoints.py)
 """
 
 from __future__ import annotations
@@ -74,16 +75,19 @@ class Shelf:
         self._written = Event()
         self._written.set()
 
-    def leave(self, step: int, published: int, share: bytes, grids_bytes: int) -> Path:
+    def place(self, step: int, published: int) -> Path:
+        return self.home / f"{self.attempt:06}-{step:012}-{published:012}-{self._run_id}"
+
+    def leave(self, step: int, published: int, share: bytes, grids_bytes: int, completes: bool = False) -> Path:
         """Returns the checkpoint's folder. A disk that hangs is waited for once, and one that fails costs the share."""
-        place = self.home / f"{self.attempt:06}-{step:012}-{published:012}-{self._run_id}"
+        place = self.place(step, published)
         bytes_of_all = max(grids_bytes, len(share) * self.ranks)  # a guess
         kept = max(min(_KEPT_BYTES_MAX // bytes_of_all, _KEPT_FILES_MAX // self.ranks, KEPT_MAX), KEPT_MIN)
         if not self._written.is_set():
             self._warn("the last checkpoint's is still being written")
             return place
         self._written = Event()
-        work = place, share, kept, self._written
+        work = place, self._rank + self.ranks * completes, share, kept, self._written
         try:
             Thread(target=self._write, args=work, daemon=True).start()
         except RuntimeError:  # at the limit of threads
@@ -91,13 +95,13 @@ class Shelf:
         self._written.wait(_WAIT_S + len(share) / _BYTES_PER_S)
         return place
 
-    def _write(self, place: Path, share: bytes, kept: int, written: Event) -> None:
+    def _write(self, place: Path, number: int, share: bytes, kept: int, written: Event) -> None:
         try:
             made = [it for it in (self.home.parent.parent, self.home.parent, self.home, place) if _make_folder(it)]
             with (draft := place / f"draft-{self._rank}").open("wb") as file:
                 file.writelines([share, _crc_of(share)])
                 file.flush()
-                draft.replace(place / str(self._rank))
+                draft.replace(place / str(number))
                 written.set()
                 os.fsync(file.fileno())
             for folder in (place, *[it.parent for it in made]):

@@ -33,6 +33,7 @@ from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, APPLIED, BALLOTS, ENDED, PAUSED, PROVED, SAFE, UNTIMED
 from livesteer.frames.fence import fence
 from livesteer.frames.writer import FrameWriter
+from livesteer.model.errors import UsageError
 from livesteer.rank import standing
 from livesteer.rank.boundary import parting
 from livesteer.rank.boundary.accounts import Accounts
@@ -45,6 +46,7 @@ from livesteer.rank.commands.effects import Effects
 from livesteer.rank.log.opening import AttemptStart
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.orders.early_checkpoints import Publishing
 from livesteer.rank.orders.orders import Duties
 from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
@@ -205,25 +207,23 @@ class Boundary:
             self._voter.start_next(step)
         return effects
 
-    def apply_last(self, step: int, time: float | None) -> bool:
+    def apply_last(self, step: int, time: float | None) -> None:
         """As `apply`; then end the voting, and have the next `publish` keep a frame that lasts. Collective.
 
-        False if some rank has been told that nothing is looking. Its objects may be stale, so this is no last boundary.
+        By passing `last` the solver says that its objects are up to date, whatever `looking` has told it.
         """
-        excused = self.excused
+        self.excused = False
         node = self._node
         vote = parting.LAST + int(step)
         self.apply(step, time, last=True)
         self.catch_up()
         with parting.watched(vote, lambda: node is not None and node.ints[PASSED] > step):
-            if self._part(vote, -float(excused)):
-                return False
+            self._part(vote)
         self._voter.parted = True
         self._skips = 0
         if self._attempt:
             self._voter.align()
             self._keeping = _LASTING
-        return True
 
     def meet_to_save(self, step: int) -> None:
         """Raises unless all ranks are taking a checkpoint. A ballot that is under way stays so. Collective."""
@@ -232,14 +232,20 @@ class Boundary:
         with parting.watched(parting.SAVING, lambda: node is not None and node.ints[PASSED] > max(step + 1, 0)):
             short = self._reduces and self._skips > 0
             alone = not (self._reduces or voter.under_way)
-            voter.part(parting.SAVING, 0.0, short, alone)
+            voter.part(parting.SAVING, short, alone)
 
     def save_duties(self) -> dict[str, bytes]:
-        return self._duties.save(self._commands.step, self._commands.saves_together or self._comm.size == 1)
+        together = self._commands.saves_together or self._comm.size == 1
+        return self._duties.save(self._commands.step, together, self._publishing())
 
     def publish(self, step: int, time: float) -> None:
         began = clock.now_s()
-        self._ordinal += self._voter.note_publish(step)
+        if not self._voter.note_publish(step):
+            raise UsageError(
+                f"publish({step}) was called twice, and tracks, records and alarms take a step only once. To show a "
+                "substep, give it the next whole number, with its own apply and publish. Otherwise publish only once"
+            )
+        self._ordinal += 1
         if not self._passed or self._publisher.redeclared or self._objects.unshown or self._settled:
             self.catch_up()
             self._finish_work(step, time)
@@ -294,7 +300,7 @@ class Boundary:
         if not self._voter.parted:
             self._part(parting.CLOSING)
         self._commands.close()
-        self._duties.end(int(step))
+        self._duties.end(int(step), self._publishing())
         self._objects.check()
         # The run ends with the newest frame for which any rank had room. One that is read in place may yet be lost.
         last = -np.array([self._kept_serial, self._publisher.fleeting], float)
@@ -316,9 +322,14 @@ class Boundary:
         if self._node:
             self._node.close()
 
-    def _part(self, vote: int, value: float = 0.0) -> float:
+    def _publishing(self) -> Publishing:
+        if not self._steps or self._voter.has_published(self._commands.step):
+            return Publishing.DONE
+        return Publishing.OWED if self._ordinal == self._steps - 1 else Publishing.OPEN
+
+    def _part(self, vote: int) -> None:
         self._voter.finish()
-        return self._voter.part(vote, value, short=self._reduces and self._skips > 0, alone=not self._reduces)
+        self._voter.part(vote, short=self._reduces and self._skips > 0, alone=not self._reduces)
 
     def _agree_without_ballot(self, value: float) -> float:
         began = clock.now_s()
@@ -563,6 +574,7 @@ class Boundary:
             self._objects.check()
         self._duties.follow()
         self._show(step, time, news)
+        self._duties.complete_checkpoint(int(step))
 
     def _show(self, step: int, time: float, commanded: bool) -> None:
         """Answer, keep a frame and tell the agent. The time since `Sensor.begin` goes to whatever has caused it."""
@@ -576,7 +588,7 @@ class Boundary:
         with self._bindings:
             served = bool(self._duties.busy) and self._serve(step, time)
             if self._voter.parted:
-                self._duties.end(int(step))
+                self._duties.end(int(step), Publishing.DONE)
             if self._objects.audited and (answering or keeping):
                 self._audit_meshes()
             if answering:

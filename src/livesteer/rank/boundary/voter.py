@@ -105,6 +105,7 @@ class Voter(Votes):
         self.ballot = Ballot(commands.ledger, comm)
         self._likeness = Likeness(comm, report)
         self.standing = inf
+        self._shown_step = -1
 
         # What the last ballot has found.
         self.settled = False  # True if the last ballot has settled the accounts.
@@ -153,6 +154,9 @@ class Voter(Votes):
             shared = [node.ints[CALLS:], node.ints[WARY:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
             shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
         self.watch(self._sensor, (self._words, *own, *shared))
+
+    def has_published(self, step: int) -> bool:
+        return step == self._shown_step
 
     def align(self) -> None:
         """At the last boundary: agree on the newest frame's serial. Collective."""
@@ -241,20 +245,19 @@ class Voter(Votes):
             self.count(False)
             sensor.add_quick(began)
 
-    def part(self, vote: int, value: float, short: bool, alone: bool) -> float:
-        """Say that this rank ends, and return the least `value`. Collective, and no ballot may be under way.
+    def part(self, vote: int, short: bool, alone: bool) -> None:
+        """Say that this rank ends. Collective, and no ballot may be under way.
 
         Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`.
         """
         votes = np.full(len(self._short_votes if short else self.votes), inf)
-        votes[: _ENDING_MOST + 1] = value, vote, -vote
+        votes[: _ENDING_MOST + 1] = 0.0, vote, -vote
         if alone and self._start and self._accounts.rhythm.span_steps:
             self._start(votes).Wait()
         else:
             self._comm.minimum(votes)
         if votes[_ENDING] != -votes[_ENDING_MOST]:
             self._refuse_parting(votes[_ENDING], -votes[_ENDING_MOST])
-        return float(votes[_VALUE])
 
     def _refuse_parting(self, least: float, most: float) -> None:
         self.parted = True

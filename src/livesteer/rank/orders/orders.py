@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import os
 from typing import Any
 
 import numpy as np
@@ -13,11 +14,14 @@ from livesteer.model.orders import NOUNS, Orders
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.orders import early_checkpoints
 from livesteer.rank.orders.duties import Duty, Mark, PiecesOf
+from livesteer.rank.orders.early_checkpoints import Early, Publishing
 from livesteer.rank.orders.recording import Recording
 from livesteer.rank.orders.stopping import too_dear
 from livesteer.rank.orders.tracks import Tracks
 from livesteer.tracks.shares import Shelf
+from livesteer.wire import codec
 
 logger = logging.getLogger(__name__)
 
@@ -41,15 +45,15 @@ class Duties:
         self._comm = comm
         self._pace = pace
         self._laps = laps
-        self._all = [
-            Recording(orders, objects, comm, laps, saved.get(Recording.name, b""), pace),
-            Tracks(orders, objects, comm, laps, saved.get(Tracks.name, b""), shelf),
-        ]
+        self._shelf = shelf
+        self._recording = Recording(orders, objects, comm, laps, pace)
+        self._tracks = Tracks(orders, objects, comm, laps, shelf)
+        self._all = [self._recording, self._tracks]
         self._firm: set[int] = set()
         self._revision = 0
-        self._step: int | None = None  # the last that was served
+        self._saved_early: tuple[int, int] | None = None  # The last such checkpoint had this step and `published`.
         self._last_saved: dict[str, bytes] | None = None  # once the run has ended
-        self.follow()
+        self._restore(saved)
 
     def __getitem__(self, name: str) -> Any:
         return next(it for it in self._all if it.name == name)
@@ -67,10 +71,7 @@ class Duties:
             self._plan()
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
-        """A step that is published twice counts once. True if the agent has news."""
-        if mark[0] == self._step:
-            return False
-        self._step = mark[0]
+        """True if the agent has news."""
         if self._pace.firm_fitting < 1:
             self._stop_too_dear(mark[0])
         self._laps.start()
@@ -88,12 +89,10 @@ class Duties:
             self._laps.end(laps[0])
 
     def pass_over(self, step: int) -> None:
-        if step != self._step:
-            self._step = step
-            for it in self.busy:
-                it.pass_over(step)
-            self._orders.published += 1
-            self._plan()
+        for it in self.busy:
+            it.pass_over(step)
+        self._orders.published += 1
+        self._plan()
 
     def join(self, node: Node) -> None:
         for it in self._all:
@@ -103,17 +102,23 @@ class Duties:
         for it in self._all:
             it.stand(mark, pieces_of)
 
-    def end(self, step: int) -> None:
+    def end(self, step: int, publishing: Publishing) -> None:
         """After the last step, and again on closing. A checkpoint then needs no other rank. Collective."""
         if self._last_saved is None or self._revision != self._orders.revision:
             self.follow()
             for it in self._all:
                 it.rest()
-            self._last_saved = self._save(step, True)
+            self._last_saved = self._save(step, True, publishing)
 
-    def save(self, step: int, together: bool) -> dict[str, bytes]:
+    def save(self, step: int, together: bool, publishing: Publishing) -> dict[str, bytes]:
         """It waits for no other rank, unless they are `together` already."""
-        return self._save(step, together) if self._last_saved is None else self._last_saved
+        return self._save(step, together, publishing) if self._last_saved is None else self._last_saved
+
+    def complete_checkpoint(self, step: int) -> None:
+        """Call it at the end of `publish`, in case this rank has taken a checkpoint since `apply`."""
+        if self._shelf and self._saved_early and self._saved_early[0] == step:
+            state = codec.encode((self._recording.save(step, False), self._tracks.share()))
+            self._shelf.leave(*self._saved_early, state, max(self._tracks.grids_bytes, 1), completes=True)
 
     def _plan(self) -> None:
         self.looking = self.has_work = False
@@ -133,5 +138,27 @@ class Duties:
         self._pace.note_departure()
         self.follow()
 
-    def _save(self, step: int, together: bool) -> dict[str, bytes]:
-        return {it.name: data for it in self._all if (data := it.save(step, together))}
+    def _save(self, step: int, together: bool, publishing: Publishing) -> dict[str, bytes]:
+        saved = {it.name: data for it in self._all if (data := it.save(step, together))}
+        if self.busy and publishing is not Publishing.DONE:
+            self._saved_early = step, self._orders.published
+            early = Early(step, publishing is Publishing.OWED)
+            if self._shelf:
+                early.place, early.ranks = os.fsencode(self._shelf.place(*self._saved_early)), self._shelf.ranks
+            saved[early_checkpoints.NAME] = codec.encode(early)
+        return saved
+
+    def _restore(self, saved: dict[str, bytes]) -> None:
+        """Collective."""
+        early = codec.decoder(Early).decode(data) if (data := saved.get(early_checkpoints.NAME)) else None
+        records, shares = early.completion(self._comm, self._shelf) if early else (None, None)
+        self._recording.restore(saved.get(Recording.name, b"") if records is None else records)
+        self._tracks.restore(saved.get(Tracks.name, b""), shares)
+        self.follow()
+        if early and (early.is_owed or records is not None):
+            if records is None:
+                self._recording.miss(early.step)
+            if shares is None:
+                self._tracks.miss()
+            self._orders.published += 1
+            self._plan()

@@ -14,7 +14,6 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
 
 from livesteer.budget.laps import RECORDS, Laps
 from livesteer.budget.orders import OrdersPace
@@ -76,12 +75,10 @@ class _Members(Struct):
 class Recording(Duty):
     name = "records"
 
-    def __init__(
-        self, orders: Orders, objects: Objects, comm: Communicator, laps: Laps, saved: bytes, pace: OrdersPace
-    ) -> None:
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, laps: Laps, pace: OrdersPace) -> None:
         super().__init__(orders, objects, comm, laps)
         self._pace = pace
-        self._beats: dict[str, _Beat] = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
+        self._beats: dict[str, _Beat] = {}
         self._groups: list[tuple[_Beat, _Members, _Members]] = []  # each beat, with its alarms and its records
         self._alarms = _Members()
         self._timed: list[int] = []  # the records by time
@@ -89,10 +86,12 @@ class Recording(Duty):
         self._finer = FinerLevels(comm)
         self._is_afforded = True  # True if the next step's records are to be taken. The solver may be told beforehand.
         self._is_short = False  # True if a due step has been left out since the last turn.
-        self._step: int | None = None  # the last that was published
-        self._is_steady: bool | None = None  # whether every step has been, once there have been two
         self._turn = 0
         self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
+
+    def restore(self, saved: bytes) -> None:
+        """Call it before the first `follow`."""
+        self._beats = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
 
     def follow(self) -> bool:
         groups: dict[str, tuple[_Beat, _Members, _Members]] = {}
@@ -132,7 +131,6 @@ class Recording(Duty):
         return not self._is_wake_due(self._quiet_steps + 1)
 
     def pass_over(self, step: int) -> None:
-        self._come_to(step)
         published, was_due = self.orders.published, False
         for beat in self._beats.values():
             if published % beat.every == beat.phase and step > beat.previous:
@@ -142,7 +140,6 @@ class Recording(Duty):
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
         (step, time, _, _), published = mark, self.orders.published
-        self._come_to(step)
         if self._timed:  # Ranks' clocks may differ in their last bits.
             self.comm.minimum(times := np.array([time if math.isfinite(time) else -math.inf], np.float64))
             time = float(times[0])
@@ -181,18 +178,14 @@ class Recording(Duty):
     def firm_costs(self) -> dict[int, float]:
         return {it: self.laps.firm_s[it] for it in (*[it.index for it in self._alarms.orders], *self._timed)}
 
-    def save(self, step: int, together: bool) -> bytes:
-        """No resume can publish its checkpoint's step. If that is still to come, it is a gap unless it is held."""
-        beats = {key: replace(it) for key, it in self._beats.items()}
-        for beat in beats.values() if self._is_steady and self._step == step - 1 else ():
-            if beat.every == 1 and not beat.every_time:
+    def miss(self, step: int) -> None:
+        """Count the step of the checkpoint, which came before its turn. It is a gap, unless the gateways hold it."""
+        for beat in self._beats.values():
+            if self.orders.published % beat.every == beat.phase and not beat.every_time:
                 beat.note(step)
-        return codec.encode(beats) if beats else b""
 
-    def _come_to(self, step: int) -> None:
-        if self._step is not None:
-            self._is_steady = self._is_steady is not False and step == self._step + 1
-        self._step = step
+    def save(self, step: int, together: bool) -> bytes:
+        return codec.encode(self._beats) if self._beats else b""
 
     def _end_step(self, was_due: bool, is_taken: bool) -> None:
         if was_due:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import logging
 import os
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
@@ -15,15 +16,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.rank.collectives.comm import Communicator
-from livesteer.rank.collectives.exchange import exchange
+from livesteer.rank.collectives.exchange import exchange, is_so_anywhere
 from livesteer.rank.orders.track import Track
 from livesteer.tracks import shares
 from livesteer.tracks.shares import Shelf
 from livesteer.tracks.snapshot import Account
-from livesteer.tracks.tiles import bytes_of
 from livesteer.wire import codec
 
 _NO_SHARES = "the checkpoint is not rank 0's, or is from the middle of a replay"
+_NO_FILE = (
+    "the checkpoint's share from rank {rank} is not in the run's folder. Either the solver doesn't call checkpoint() "
+    "on all ranks, or that file is lost, or was dropped for newer ones. With together=True a checkpoint needs no files"
+)
 _decode_share = codec.decoder(dict[int, tuple[Account, memoryview]]).decode  # by the track's index
 _decode_accounts = codec.decoder(dict[int, Account]).decode
 logger = logging.getLogger(__name__)
@@ -35,23 +39,27 @@ class Saved(Struct):
     place: bytes = b""  # the folder of the files, if they hold the shares
     files: int = 0
 
-    def collect(self, comm: Communicator, accounts: dict[Track, Account]) -> None:
+    def collect(self, comm: Communicator, tracks: Iterable[Track]) -> None:
         """Collective. It drops tiles."""
-        for track, account in accounts.items():
+        for track in tracks:
             track.send_home(comm, np.flatnonzero(track.tiles.states))
-            self.shares += exchange(comm, {0: _share_of({track: account})})
-
-    def leave(self, shelf: Shelf, step: int, published: int, accounts: dict[Track, Account]) -> None:
-        grids_bytes = sum([bytes_of(it.order.args["shape"]) for it in accounts])
-        self.place = os.fsencode(shelf.leave(step, published, _share_of(accounts), grids_bytes))
-        self.files = shelf.ranks
+            self.shares += exchange(comm, {0: share_of([track])})
 
 
-def deal_out(comm: Communicator, shelf: Shelf | None, data: bytes, tracks: dict[int, Track]) -> None:
-    """Fill the tracks from rank 0's `data`, which may lack one that has had no step yet. Collective."""
+def deal_out(
+    comm: Communicator, shelf: Shelf | None, data: bytes, found: list[memoryview] | None, tracks: dict[int, Track]
+) -> None:
+    """Fill the tracks from the shares that were `found`, or else from rank 0's `data`. Collective.
+
+    Those may lack a track that has had no step yet.
+    """
     own = codec.decoder(Saved).decode(data) if data and comm.rank == 0 else Saved()
     saved: Saved = codec.decoder(Saved).decode(comm.broadcast(codec.encode(replace(own, shares=[])), 0))
-    found, lack = _read_files(comm, shelf, saved) if saved.files else (own.shares, _NO_SHARES)
+    lack = _NO_SHARES
+    if found is None:
+        files, is_read = read_files(comm, shelf, saved.place, range(saved.files))
+        found = own.shares + files if is_read.all() else []
+        lack = lack if is_read.all() else _NO_FILE.format(rank=is_read.argmin())
     accounts: dict[int, Account] = {}
     for share in found:
         for index, (account, part) in _decode_share(share).items():
@@ -69,24 +77,26 @@ def deal_out(comm: Communicator, shelf: Shelf | None, data: bytes, tracks: dict[
         track.send_home(comm, np.flatnonzero(track.tiles.states))
 
 
-def _share_of(accounts: dict[Track, Account]) -> bytes:
-    return codec.encode({it.order.index: (account, b"".join(it.tiles.part())) for it, account in accounts.items()})
+def share_of(tracks: Iterable[Track]) -> bytes:
+    return codec.encode({it.order.index: (it.account, b"".join(it.tiles.part())) for it in tracks})
 
 
-def _read_files(comm: Communicator, shelf: Shelf | None, saved: Saved) -> tuple[list[memoryview], str]:
-    """Each is read by one of the ranks that can see it. A branch or a restored run has copies in its own folder."""
-    place = Path(os.fsdecode(saved.place))
+def read_files(
+    comm: Communicator, shelf: Shelf | None, folder: bytes, numbers: range
+) -> tuple[list[memoryview], np.ndarray]:
+    """Returns the files that this rank has read, and whether some rank has read each. Collective.
+
+    Each is read by one of the ranks that can see it. A branch or a restored run has copies in its own folder.
+    """
+    if not numbers:
+        return [], np.ones(0, bool)
+    place = Path(os.fsdecode(folder))
     paths = shares.files_in(sorted({place, shelf.home / place.name if shelf else place}))
-    bids = np.array([(comm.rank - it) % comm.size if it in paths else np.inf for it in range(saved.files)], float)
+    bids = np.array([(comm.rank - it) % comm.size if it in paths else np.inf for it in numbers], float)
     comm.minimum(best := bids.copy())
-    read = {rank: shares.read(paths[rank]) for rank in np.flatnonzero((bids == best) & (bids < np.inf)).tolist()}
-    comm.minimum(is_read := -np.array([bool(read.get(it)) for it in range(saved.files)], float))
-    if is_read.all():
-        return [it for it in read.values() if it], ""
-    return [], (
-        f"the checkpoint's share from rank {is_read.argmax()} is not in the run's folder. Either the solver doesn't "
-        "call checkpoint() on all ranks, or that file is lost, or was dropped for newer ones"
-    )
+    won = (bids == best) & (bids < np.inf)
+    read = [shares.read(paths[it]) if is_own else None for it, is_own in zip(numbers, won, strict=True)]
+    return [it for it in read if it], np.array(is_so_anywhere(comm, [bool(it) for it in read]))
 
 
 def _of_all_ranks(comm: Communicator, own: dict[int, Account]) -> dict[int, Account]:

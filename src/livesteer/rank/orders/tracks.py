@@ -10,6 +10,7 @@ A patch that moves takes nothing along, since shares merge in any order. The ran
 from __future__ import annotations
 
 import contextlib
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -30,7 +31,7 @@ from livesteer.rank.orders.track import Track, homes_of
 from livesteer.tracks import snapshot, windows
 from livesteer.tracks.shares import Shelf
 from livesteer.tracks.snapshot import Account, Loss
-from livesteer.tracks.tiles import FRESH, USED
+from livesteer.tracks.tiles import FRESH, USED, bytes_of
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -43,9 +44,7 @@ _STRAYS_MIN = 64  # So many tiles are not worth a meeting.
 class Tracks(Duty):
     name = TRACK
 
-    def __init__(
-        self, orders: Orders, objects: Objects, comm: Communicator, laps: Laps, saved: bytes, shelf: Shelf | None
-    ) -> None:
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, laps: Laps, shelf: Shelf | None) -> None:
         super().__init__(orders, objects, comm, laps)
         self._shelf = shelf
         self._kept: dict[int, Track] = {}  # By index. It has the last few that were forgotten too.
@@ -53,10 +52,12 @@ class Tracks(Duty):
         self._samplers: list[Sampler] = []
         self._node: Node | None = None
         self._files: dict[int, set[Path]] = {}  # The snapshots of each.
-        self._gap = 1  # Between the last two steps that were published.
+
+    def restore(self, saved: bytes, later_shares: list[memoryview] | None) -> None:
+        """Fill the tracks from a checkpoint, or from the shares that have completed it. Collective."""
         self.follow()
         if self._kept:
-            saved_tracks.deal_out(comm, shelf, saved, self._kept)
+            saved_tracks.deal_out(self.comm, self._shelf, saved, later_shares, self._kept)
 
     def follow(self) -> bool:
         self._kept = {it.index: self._kept.get(it.index) or Track(it) for it in windows.kept_by_ranks(self.orders)}
@@ -73,7 +74,6 @@ class Tracks(Duty):
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
         step, time, index, _ = mark
         sweeps = pieces_of and self.comm.size > 1 and self.orders.published % _SWEEP_STEPS == _SWEEP_STEPS - 1
-        self._gap = max(step - self._live[0].account.step, 1)
         for sampler in self._samplers:
             if sweeps:
                 sampler.age_tiles()
@@ -132,30 +132,37 @@ class Tracks(Duty):
         for sampler in self._samplers:
             sampler.age_tiles()
 
+    def miss(self) -> None:
+        """Count the step of the checkpoint, which was taken before that step was folded."""
+        for track in self._live:
+            track.miss(track.account.problem if track.account.lost else "a checkpoint came before publish")
+
     def save(self, step: int, together: bool) -> bytes:
-        if not (accounts := {it: self._account_at(step, it) for it in self._kept.values()}):
+        if not self._kept:
             return b""
-        saved = saved_tracks.Saved({it.order.index: self._if_lost(step, it, own) for it, own in accounts.items()})
+        saved = saved_tracks.Saved({index: self._if_lost(it) for index, it in self._kept.items()})
         if together:
             for sampler in self._samplers:
                 sampler.age_tiles()
-            saved.collect(self.comm, accounts)
+            saved.collect(self.comm, self._kept.values())
         elif self._shelf:
-            saved.leave(self._shelf, step, self.orders.published, accounts)
+            place = self._shelf.leave(step, self.orders.published, self.share(), self.grids_bytes)
+            saved.place, saved.files = os.fsencode(place), self._shelf.ranks
         return codec.encode(saved)
 
-    def _account_at(self, step: int, track: Track) -> Account:
-        account = track.account
-        if track in self._live and step >= account.step + self._gap * (account.time is not None):
-            return replace(account, missed=account.missed + 1, problem="a checkpoint came before publish")
-        return account
+    def share(self) -> bytes:
+        """This rank's part of all the tracks."""
+        return saved_tracks.share_of(self._kept.values())
 
-    def _if_lost(self, step: int, track: Track, account: Account) -> Account:
-        first, is_early = track.order.step, account is not track.account
-        last = step if is_early else account.step
-        missed = min(self.orders.published - track.order.born + is_early, last - first + 1)
-        lost = Loss(0, account.step, account.time, missed - is_early)
-        return replace(account, missed=missed, failed=0, problem=f"steps {first} to {last} are missing", lost=lost)
+    @property
+    def grids_bytes(self) -> int:
+        return sum([bytes_of(it.order.args["shape"]) for it in self._kept.values()])
+
+    def _if_lost(self, track: Track) -> Account:
+        account, first = track.account, track.order.step
+        missed = min(self.orders.published - track.order.born, account.step - first + 1)
+        lost, problem = Loss(0, account.step, account.time, missed), f"steps {first} to {account.step} are missing"
+        return replace(account, missed=missed, failed=0, problem=problem, lost=lost)
 
     def _sweep(self) -> None:
         """Send home the tiles that this step has not used, if some rank has more of those than of the others."""
