@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ SUFFIXES = (".nc", ".nc4")
 GRID_MAPPING = "spatial_ref"  # the name that rioxarray looks for
 IN_NETCDF = threading.Lock()  # its C library crashes if two threads use it, and xarray locks only part of a write
 _ANGLES = {"x": ("longitude", "east"), "y": ("latitude", "north")}
+_DURATIONS, _NOMINAL_START = ("days", "hours", "minutes", "seconds"), "1970-01-01 00:00:00"
 _COORDINATES = ("x", "y", "z", "id", "step", "time", GRID_MAPPING)
 
 
@@ -105,6 +107,8 @@ def save(data: Any, path: PathLike, overwrite: bool) -> None:
     data = data.rename(
         {name: label for name, label in array_labels(data.data_vars, data.coords).items() if name != label}
     )
+    if "time" in data.dims and (unit := data["time"].attrs.get("units")):
+        data = data.assign_coords(time=_dated(data["time"], unit))
     encoding: dict[str, dict[str, Any]] = {
         name: {"zlib": True, "complevel": 1} for name, array in data.data_vars.items() if array.ndim > 1
     }
@@ -114,6 +118,19 @@ def save(data: Any, path: PathLike, overwrite: bool) -> None:
     write = partial(data.to_netcdf, engine="netcdf4", encoding=encoding)
     with IN_NETCDF:
         write_whole(path, overwrite, write, partial(_reads_back, data), GIS_SIDECARS)
+
+
+def _dated(time: Any, unit: str) -> Any:
+    """A time axis as CF spells it. QGIS takes one with no reference date, or in a unit that it lacks, for hours."""
+    units = library("cf_units", "xarray")
+    length, _, origin = unit.partition(" since ")
+    with suppress(ValueError), units.suppress_errors():
+        name = next((it for it in _DURATIONS if units.Unit(length).convert(1.0, it) >= 1 - 1e-9), _DURATIONS[-1])
+        if (scale := round(units.Unit(length).convert(1.0, name), 15)) <= 1 or name != "days":
+            attrs = {"units": f"{name} since {origin or _NOMINAL_START}"}
+            attrs |= {} if origin else {"comment": "The reference date is nominal, and stands for model time 0."}
+            return time.dims, time.values * scale, attrs
+    return time  # Readers can't turn years, or a unit that is no time, into dates.
 
 
 def _type_without_gaps(name: str, values: np.ndarray) -> str:

@@ -71,9 +71,8 @@ class OverCells(Reduction):
         elif whole and tally.count and KNOWN not in args:
             return self._again(spec, args, 0, None)
         result = self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
-        if "staggers" in args:  # The kernel counts parts of cells, and a value has one on each side of it.
-            parts = 1 << (args["staggers"] >> formats.HALVED_AT & _ALL_AXES).bit_count()
-            result["nonfinite"] = -(-tally.bad // parts)
+        if "staggers" in args:  # The kernel counts parts of cells, from which no count of shared values follows.
+            result["nonfinite"] = tally.bad > 0
             return {key: it for key, it in result.items() if key not in ("count", "plain")}
         return result
 

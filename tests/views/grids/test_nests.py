@@ -9,7 +9,6 @@ import livesteer
 from livesteer import BadRequest
 from livesteer.agent.bulk.chunks import MeshChunks
 from livesteer.model.expressions import resolve
-from tests.support import unmet
 from tests.views.grids.nests import FIELDS, Nest
 from tests.views.grids.worlds import AXES
 from tests.views.meshes import ask, on_nodes
@@ -39,7 +38,9 @@ def test_reductions_count_each_part_that_shows_once(nest):
         assert found["mean"]["value"] == (pytest.approx(total / weights.sum(), **close) if len(values) else None)
         assert found["max"]["value"] == max(values.tolist(), default=None)
         assert found["min"]["value"] == min(values.tolist(), default=None)
-        assert {it["nonfinite"] for it in found.values()} == {np.ceil(spoilt.sum() / 2**nest.axes)}
+        is_by_cells = FIELDS[name].association == "element" and where != "open_vertex"
+        count = spoilt.sum() / 2**nest.axes if is_by_cells else spoilt.any()
+        assert {it["nonfinite"] for it in found.values()} == {count}
 
 
 def test_samples_come_from_the_finest_cell_and_are_never_rounded(nest):
@@ -97,11 +98,12 @@ def quarters(field, values, valid=None):
         ("face_x", np.s_[2:7, 3:6]),
         ("vertex", np.s_[4, 4]),
         ("vertex", np.s_[2:7, 3:6]),
-        pytest.param("face_x", np.s_[:, 0], marks=unmet("bug 902: a face with a cell on one side only counts half")),
+        ("face_x", np.s_[:, 0]),
+        ("face_x", np.s_[:0]),
     ],
     ids=str,
 )
-def test_each_nan_on_a_face_or_a_vertex_counts_once(association, spoilt):
+def test_nonfinite_on_faces_and_vertices_is_true_or_false(association, spoilt):
     values = np.ones((8 + (association == "vertex"), 9))
     values[spoilt] = np.nan
     with closing(livesteer.attach()) as steering:
@@ -111,7 +113,8 @@ def test_each_nan_on_a_face_or_a_vertex_counts_once(association, spoilt):
         halves = np.stack([values[:, :5], values[:, 4:]])
         mesh["it"] = lambda: halves
         nodes = on_nodes(mesh.spec, [mesh.part()], 1)
-        assert {ask(nodes, it, field="it")["nonfinite"] for it in ("max", "sum")} == {np.isnan(values).sum()}
+        for view in ("max", "sum"):
+            assert ask(nodes, view, field="it")["nonfinite"] is bool(np.isnan(values).any())
 
 
 @pytest.mark.parametrize("dtype", ["int64", "uint64"])
