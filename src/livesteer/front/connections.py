@@ -21,7 +21,7 @@ from typing import Any, cast
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.front.sessions import Sessions
+from livesteer.front.sessions import SIGNED_OUT, Holder, Sessions
 from livesteer.front.tokens import Keyring, Permit
 from livesteer.front.turnstile import Turnstile
 from livesteer.gateway import Caller, Gateway, memory
@@ -63,6 +63,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
     def __init__(self, connections: Connections) -> None:
         self.all = connections
         self.permit: Permit | None = None
+        self.session = ""  # It is set if the permit came by way of a console's session.
         self.caller: Any = None
         self.counted: Caller | None = None  # The list of those who are connected counts it as this caller.
         self.conversation: Any = None  # HTTP has nowhere else to keep a conversation between requests.
@@ -289,7 +290,7 @@ class Connections:
         self.loop = asyncio.get_running_loop()
         self.clock = self.loop.time
         self.turnstile = Turnstile()
-        self.sessions = Sessions(lambda: self.clock())
+        self.sessions = Sessions(lambda: self.clock(), gateway.cluster.secret)
         self.open: dict[Connection, None] = {}
         self.moves: api.Moves | None = None
         self.counters: Counter[str] = Counter()
@@ -323,15 +324,23 @@ class Connections:
             self.counters["tokens_in_the_clear"] += 1
             raise Unauthorized(IN_THE_CLEAR)
         try:
-            permit = self.keyring.check_digest(self.sessions.token_digest(secret))
+            permit = self._permit_of(holder := self.sessions.holder_of(secret))
         except Unauthorized:
             self.counters["bad_tokens"] += 1
             raise
-        return self._let_in(connection, permit)
+        return self._let_in(connection, permit, holder.session)
 
-    def admit_watcher(self, connection: Connection, token_digest: str) -> Caller:
-        """The same for a tile's address, which has vouched for the digest."""
-        return self._let_in(connection, replace(self.keyring.check_digest(token_digest), can_steer=False))
+    def admit_watcher(self, connection: Connection, holder: Holder) -> Caller:
+        """The same for a tile's address, which has vouched for its holder."""
+        return self._let_in(connection, replace(self._permit_of(holder), can_steer=False), holder.session)
+
+    def has_signed_out(self, session: str) -> bool:
+        return session in self.keyring.banned or session in self.keyring.logged()
+
+    def _permit_of(self, holder: Holder) -> Permit:
+        if holder.session and self.has_signed_out(holder.session):
+            raise Unauthorized(SIGNED_OUT)
+        return self.keyring.check_digest(holder.token_digest)
 
     def held_by(self, user: str) -> int:
         """The memory that a user's connections hold. Others' parts are added up only now and then."""
@@ -342,9 +351,10 @@ class Connections:
             self.loop.call_later(self.limits.sweep_s, self._held.clear)
         return self.memory.bytes_max - self.memory.free - (self._held_in_all - self._held[user])
 
-    def _let_in(self, connection: Connection, permit: Permit) -> Caller:
+    def _let_in(self, connection: Connection, permit: Permit, session: str) -> Caller:
         if connection in self._strangers:
             self._give_place(connection)
+        connection.session = session
         if permit != connection.permit:
             connection.permit = permit
             connection.caller = Caller(permit.user, permit.can_steer, connection.memory)
@@ -400,12 +410,13 @@ class Connections:
                 self.drop(connection, "stalled")
         if (permits := self.keyring.permits) is not self._permits:
             self._permits = permits
-            for connection in [it for it in self.open if it.permit and it.permit.digest not in permits]:
-                self.revoke(connection)
+            for it in list(self.open):
+                if it.permit and (it.permit.digest not in permits or self.has_signed_out(it.session)):
+                    self.revoke(it)
 
     def revoke(self, connection: Connection) -> None:
         assert connection.permit is not None
-        logger.info("closing a connection of %s: its token was revoked", connection.permit.user)
+        logger.info("closing a connection of %s: its token was revoked, or it signed out", connection.permit.user)
         self.counters["dropped_revoked"] += 1
         self._count(connection, None)
         # A peer that won't take its farewell is a stranger past its time, and goes at the next sweep.

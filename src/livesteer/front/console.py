@@ -1,6 +1,6 @@
 """What the console's page leaves to Python: reading a CSV file's series, and tracing a picture's contours.
 
-It also sends a browser that has come through a tunnel to HTTPS.
+It also ends sessions, and sends a browser that has come through a tunnel to HTTPS.
 """
 
 from __future__ import annotations
@@ -24,6 +24,8 @@ from livesteer.wire.public import is_loopback
 FILE_BYTES_MAX = 4 << 20
 FILE_LINES_MAX = 120_000
 SAMPLES_MAX = 1 << 19
+REVOKED_MAX = 10_000  # The log keeps every signed-out session, and even a watcher can make them.
+_RECEIPTS_BYTES_MAX = 16 << 10
 _INLINE_POINTS_MAX = 2000  # A longer series is stored as an upload.
 _MOVED = "secured"  # A request that comes in the clear even after the redirect has passed a proxy that ends TLS.
 _Body = TypeVar("_Body", bound=Struct)
@@ -64,6 +66,19 @@ class ConsoleRoutes:
         app.middlewares.append(_secure_tunnels)
         app.router.add_post("/api/console/series", self._series)
         app.router.add_post("/api/console/contours", self._contours)
+        app.router.add_post("/sign-out", self._sign_out)
+
+    async def _sign_out(self, request: web.Request) -> web.StreamResponse:
+        """Takes a list of receipts, and no token. It answers once the log holds that their sessions have ended."""
+        connections, log = http.connection_of(request).all, self._gateway.log
+        if not 0 < (request.content_length or 0) <= _RECEIPTS_BYTES_MAX:
+            raise BadRequest(f"the body must state its length, of 1 to {_RECEIPTS_BYTES_MAX} bytes")
+        ended = connections.sessions.named_by(await http.read_body(request, list[str], "a list of receipts") or [])
+        if ended and len(connections.keyring.banned) >= REVOKED_MAX:
+            raise BadRequest("the run can't list any more ended sessions; have its owner revoke your token")
+        connections.keyring.ban(ended)
+        await log.revoke(ended)
+        return web.Response(status=204)
 
     async def _series(self, request: web.Request) -> web.StreamResponse:
         """Answers with the `args` and `uploads` of a `follow`, which the page then sends as any other command."""

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from livesteer.front import layers
 from livesteer.front.connections import NO_ROOM, Connection
 from livesteer.front.outlet import Outlet
-from livesteer.front.sessions import AskTicket, NewTicket
+from livesteer.front.sessions import SIGNED_OUT, AskTicket, Holder, NewTicket
 from livesteer.front.tokens import Permit
 from livesteer.gateway import Caller
 from livesteer.gateway.topics import Subscriber, Update
@@ -112,7 +112,7 @@ class Conversation:
             if not self.connection.caller.gone:
                 self.all.revoke(self.connection)
         elif type(request) is api.AskTiles:
-            respond(layers.answer(self.all.gateway, permit.digest, request))
+            respond(layers.answer(self.all.gateway, Holder(permit.digest, self.connection.session), request))
         else:
             self.all.gateway.handle(caller, request, respond)
 
@@ -215,8 +215,12 @@ class Exchange(Conversation):
         except SteeringError as error:
             return self._refuse(request.id, error)
         self.logged_in = True
-        connection.on_revoked = lambda: self._refuse(0, Unauthorized("the token has been revoked; ask for a new one"))
+        connection.on_revoked = self._on_revoked
         self.send(self.welcome(request.id))
+
+    def _on_revoked(self) -> None:
+        has_left = self.all.has_signed_out(self.connection.session)
+        self._refuse(0, Unauthorized(SIGNED_OUT if has_left else "the token has been revoked; ask for a new one"))
 
     def _refuse(self, id: int, error: SteeringError) -> None:
         self.send(api.Failure.of(id, error))
@@ -279,7 +283,8 @@ class Native(Exchange):
         except SteeringError as error:
             return self._refuse(request.id, error)
         assert self.connection.permit is not None
-        self.send(NewTicket(request.id, self.all.sessions.issue_ticket(self.connection.permit)))
+        ticket = self.all.sessions.issue_ticket(self.connection.permit, self.connection.session)
+        self.send(NewTicket(request.id, ticket))
         self.hang_up()
 
 

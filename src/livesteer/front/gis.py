@@ -121,7 +121,7 @@ class GisRoutes:
         """Draws one tile of an XYZ layer. It needs no token."""
         connection = http.connection_of(request)
         layer = layers.layer_of(self._gateway, request.match_info["key"])
-        connection.all.admit_watcher(connection, layer.token_digest.hex())
+        connection.all.admit_watcher(connection, layer.holder)
         zoom, column, row = (int(request.match_info[it]) for it in "zxy")
         if zoom > ZOOM_MAX or max(column, row) >= 1 << zoom:
             raise BadRequest(f"there is no such tile; z is at most {ZOOM_MAX}, and x and y are below 2^z")

@@ -1,7 +1,8 @@
 """The key in the address of a layer of tiles. A GIS saves that address in its projects, so it must give little away.
 
-A key names one layer, and lets its holder see only that, until it expires or the token that asked for it is revoked.
-It is signed with the run's secret, so every gateway takes it and none has to remember it.
+A key names one layer, and lets its holder see only that, until it expires, the token that asked for it is revoked,
+or the console's session that asked for it is signed out. It is signed with the run's secret, so every gateway takes it
+and none has to remember it.
 """
 
 from __future__ import annotations
@@ -13,6 +14,7 @@ import time
 
 import msgspec
 
+from livesteer.front.sessions import Holder
 from livesteer.gateway import Gateway
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
@@ -30,16 +32,21 @@ class Layer(msgspec.Struct, frozen=True, array_like=True):
     high: float
     token_digest: bytes
     ends_at: float  # Unix time
+    session: bytes = b""
+
+    @property
+    def holder(self) -> Holder:
+        return Holder(self.token_digest.hex(), self.session.hex())
 
 
-def answer(gateway: Gateway, token_digest: str, request: api.AskTiles) -> api.Tiles | api.Failure:
+def answer(gateway: Gateway, holder: Holder, request: api.AskTiles) -> api.Tiles | api.Failure:
     try:
-        return _issue(gateway, token_digest, request)
+        return _issue(gateway, holder, request)
     except (BadRequest, Unavailable) as error:
         return api.Failure.of(request.id, error)
 
 
-def _issue(gateway: Gateway, token_digest: str, request: api.AskTiles) -> api.Tiles:
+def _issue(gateway: Gateway, holder: Holder, request: api.AskTiles) -> api.Tiles:
     if not gateway.run_state.published:
         raise Unavailable("this gateway has not heard of the run's objects yet")
     spec, (low, high) = gateway.run_state.spec(request.object), request.limits
@@ -51,7 +58,8 @@ def _issue(gateway: Gateway, token_digest: str, request: api.AskTiles) -> api.Ti
         raise BadRequest(f"hours must be above 0 and at most {HOURS_MAX}")
     resolve(spec, request.field)
     crs.transformer(crs.DEGREES, spec.crs)
-    layer = Layer(spec.name, request.field, low, high, bytes.fromhex(token_digest), time.time() + 3600 * request.hours)
+    token_digest, session = map(bytes.fromhex, holder)
+    layer = Layer(spec.name, request.field, low, high, token_digest, time.time() + 3600 * request.hours, session)
     key = _signed(gateway, base64.urlsafe_b64encode(msgspec.msgpack.encode(layer)).decode().rstrip("="))
     if len(key) > _KEY_CHARS_MAX:
         raise BadRequest("the expression is too long for an address; define a name for it")

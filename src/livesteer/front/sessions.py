@@ -5,7 +5,12 @@
   the memory of the process that holds the gateway's port, and of its forks. So whoever gets that port later, and is
   sent the key by an open page, gets one that no gateway takes.
 
-Both have the rights of the token that they came from, and end when that is revoked.
+  A page that was given a token over HTTPS keeps a key that is signed with the run's secret, and so outlasts the job.
+- A receipt lets a browser end its session, and nothing else. So the browser may keep it after signing out.
+
+Each has the rights of the token that it came from, and ends when that is revoked. A session has a random name, of the
+form of a token's digest. Its key, and the tickets and tile addresses that it asks for, carry that name. Signing out
+revokes the name as a token is revoked, so that it holds at every gateway and after a restart (see `revocations`).
 """
 
 from __future__ import annotations
@@ -25,6 +30,7 @@ KEY_PREFIX = "lsk_"
 TICKET_S = 600.0
 TICKETS_MAX = 64  # Each token may have this many unused, and its oldest makes way.
 _CURE = "`livesteer console` prints a new link"
+SIGNED_OUT = "this session has been signed out"
 
 
 class AskTicket(api.Message):
@@ -37,8 +43,15 @@ class NewTicket(api.Message):
     ticket: str
 
 
-class _Grant(NamedTuple):
+class Holder(NamedTuple):
+    """Whom a secret stands for."""
+
     token_digest: str
+    session: str = ""  # A token has none.
+
+
+class _Grant(NamedTuple):
+    holder: Holder
     ends_at: float
 
 
@@ -48,35 +61,53 @@ def port_secret() -> bytes:
     return secrets.token_bytes(32)
 
 
-def session_key(token_digest: str) -> str:
-    return f"{KEY_PREFIX}{token_digest}.{hmac.digest(port_secret(), token_digest.encode(), 'sha256').hex()}"
+def new_session() -> str:
+    return secrets.token_hex(32)
+
+
+def _signed(text: str, secret: bytes) -> str:
+    return f"{text}.{hmac.digest(secret, text.encode(), 'sha256').hex()}"
+
+
+def _is_signed(signed: str, secret: bytes) -> bool:
+    return signed.isascii() and hmac.compare_digest(signed, _signed(signed.rpartition(".")[0], secret))
 
 
 class Sessions:
-    def __init__(self, clock: Callable[[], float]) -> None:
+    def __init__(self, clock: Callable[[], float], run_secret: str) -> None:
         self._clock = clock
+        self._lasting, self._receipts = (f"{use} {run_secret}".encode() for use in ("keys", "receipts"))
         self._tickets: dict[str, _Grant] = {}  # By the ticket's digest, oldest first.
 
-    def issue_ticket(self, permit: Permit) -> str:
+    def key(self, holder: Holder, is_lasting: bool = False) -> str:
+        return _signed(KEY_PREFIX + ".".join(holder), self._lasting if is_lasting else port_secret())
+
+    def receipt(self, session: str) -> str:
+        return _signed(session, self._receipts)
+
+    def named_by(self, receipts: list[str]) -> frozenset[str]:
+        """The sessions of those that are this run's."""
+        return frozenset(it.partition(".")[0] for it in receipts if _is_signed(it, self._receipts))
+
+    def issue_ticket(self, permit: Permit, session: str = "") -> str:
         now = self._clock()
         self._tickets = {name: grant for name, grant in self._tickets.items() if grant.ends_at > now}
-        own = [name for name, grant in self._tickets.items() if grant.token_digest == permit.digest]
+        own = [name for name, grant in self._tickets.items() if grant.holder.token_digest == permit.digest]
         if len(own) >= TICKETS_MAX:
             del self._tickets[own[0]]
         ticket = TICKET_PREFIX + secrets.token_urlsafe(24)
-        self._tickets[digest_of(ticket)] = _Grant(permit.digest, now + TICKET_S)
+        self._tickets[digest_of(ticket)] = _Grant(Holder(permit.digest, session or new_session()), now + TICKET_S)
         return ticket
 
-    def token_digest(self, secret: str) -> str:
-        """The digest of the token that a ticket, session key or token stands for. This uses a ticket up."""
+    def holder_of(self, secret: str) -> Holder:
+        """Of a ticket, a session key or a token. This uses a ticket up."""
         if secret.startswith(TICKET_PREFIX):
             grant = self._tickets.pop(digest_of(secret), None)
             if grant is None or grant.ends_at <= self._clock():
                 raise Unauthorized(f"this link has been used, has expired, or is for another gateway; {_CURE}")
-            return grant.token_digest
+            return grant.holder
         if secret.startswith(KEY_PREFIX):
-            digest = secret.removeprefix(KEY_PREFIX).partition(".")[0]
-            if not (secret.isascii() and hmac.compare_digest(secret, session_key(digest))):
+            if not (_is_signed(secret, port_secret()) or _is_signed(secret, self._lasting)):
                 raise Unauthorized(f"this session ended with the job that opened it; {_CURE}")
-            return digest
-        return digest_of(secret)
+            return Holder(*secret.removeprefix(KEY_PREFIX).split(".")[:2])
+        return Holder(digest_of(secret))

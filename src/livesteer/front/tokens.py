@@ -192,7 +192,7 @@ class Keyring:
         self.logged: Callable[[], frozenset[str]] = frozenset  # gives the revocations that the run's log holds
         self._logged: frozenset[str] = frozenset()
         self._found: dict[str, Permit] = {}
-        self._banned: set[str] = set()
+        self.banned: set[str] = set()  # the digests of revoked tokens, and the names of signed-out sessions
         self._applied = self._found  # as `permits` was last made from
         self._stamp: object = None  # of the folder
         self._stamped_at = self._listed_at = 0.0  # when that was first seen, and when the folder was last listed
@@ -212,12 +212,12 @@ class Keyring:
 
     def ban(self, digests: Iterable[str]) -> None:
         """Revoke tokens here, whatever the folder says."""
-        self._banned.update(digests)
+        self.banned.update(digests)
         self._applied = self._found
         self.permits = {
             digest: permit
             for digest, permit in self._applied.items()
-            if self._counts(permit) and digest not in self._banned
+            if self._counts(permit) and digest not in self.banned
         }
 
     def _counts(self, permit: Permit) -> bool:
@@ -227,11 +227,11 @@ class Keyring:
         return self.check_digest(digest_of(token))
 
     def check_digest(self, digest: str) -> Permit:
-        is_sure = digest in self.permits or digest in self._banned or self.refresh(DISK_WAIT_S)
+        is_sure = digest in self.permits or digest in self.banned or self.refresh(DISK_WAIT_S)
         permit = self.permits.get(digest)
         if permit is None and not is_sure:
             raise Unavailable("this gateway doesn't know the token, and can't read the run's folder just now")
-        if permit is None and digest in self._found and digest not in self._banned:
+        if permit is None and digest in self._found and digest not in self.banned:
             raise Unauthorized(IN_DOUBT if self._found[digest].in_doubt else NOT_ADOPTED)
         if permit is None or self.revoked(permit):
             raise Unauthorized("the token is wrong or has been revoked; `livesteer token add` makes a new one")
@@ -242,7 +242,7 @@ class Keyring:
         if permit.digest in self.logged():
             return True
         with suppress(OSError):
-            return permit.digest in self._banned or self._disk.call(partial(_is_revoked, self._home / permit.digest))
+            return permit.digest in self.banned or self._disk.call(partial(_is_revoked, self._home / permit.digest))
         return permit.digest not in self.permits
 
     def _look(self, if_changed: bool) -> None:

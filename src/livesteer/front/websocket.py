@@ -25,6 +25,8 @@ _ECHO = b"echo"
 
 class Session(api.Session):
     key: str = ""  # The page logs in with this from now on.
+    lasting_key: str = ""  # Over HTTPS it uses this, if it has given a token.
+    receipt: str = ""
     traits: dict[str, dict[str, Any]] | None = None  # of each kind of object
 
 
@@ -111,9 +113,17 @@ class Browser(Exchange):
         self.closing = self.closing or asyncio.create_task(self._socket.close(drain=False))
 
     def welcome(self, id: int) -> Session:
-        assert self.connection.permit is not None
-        key = sessions.session_key(self.connection.permit.digest)
-        return Session(**msgspec.structs.asdict(super().welcome(id)), key=key, traits=_TRAITS)
+        connection, issuer = self.connection, self.all.sessions
+        assert connection.permit is not None
+        has_token, connection.session = not connection.session, connection.session or sessions.new_session()
+        holder = sessions.Holder(connection.permit.digest, connection.session)
+        return Session(
+            **msgspec.structs.asdict(super().welcome(id)),
+            key=issuer.key(holder),
+            lasting_key=issuer.key(holder, is_lasting=True) if has_token else "",
+            receipt=issuer.receipt(holder.session),
+            traits=_TRAITS,
+        )
 
 
 def _head(kind: WSMsgType, size: int) -> bytes:
