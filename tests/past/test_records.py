@@ -527,5 +527,17 @@ def test_a_series_never_puts_two_points_in_one_column():
         first = do(user, "record", "quay", "floats", "values", {"field": "u"}).step // 20 + 1
         world.run(4)
         assert read(user, since_step=20 * first, until_step=20 * first + 19).values.tolist() == [[first]] * 20
-        with pytest.raises(BadRequest, match="ids"):
-            read(user)
+        whole = read(user)
+        assert len(whole.ids) > 1 and whole.columns == tuple(map(str, whole.ids))
+        assert whole.values.tolist() == [[it if it == step // 20 else None for it in whole.ids] for step in whole.steps]
+
+
+def test_pages_of_a_series_are_joined_by_their_points_ids(monkeypatch):
+    with World(replace(SHAPE, toy=Drifting, lends=False)) as world:
+        user = start(world)
+        do(user, "record", "quay", "floats", "values", {"field": "u"})
+        world.run(4)
+        whole = read(user)
+        monkeypatch.setattr("livesteer.past.series._NEW_IDS_BYTES", 1 << 30)  # Each point then has its own page.
+        paged = read(user, until_step=int(whole.steps[-1]))
+        assert len(whole.ids) > 1 and (paged.columns, paged.values.tolist()) == (whole.columns, whole.values.tolist())

@@ -83,7 +83,10 @@ def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -
         found.save(out, overwrite=True)
     if as_json:
         names = ("attempt", "steps", "times", "values", "gaps", "dropped_before", "unit", "columns", "order", "earlier")
-        fields = {it: getattr(found, it) for it in names} | {"mask": getattr(found.values, "mask", None)}
+        fields = {it: getattr(found, it) for it in names} | {
+            "mask": getattr(found.values, "mask", None),
+            "ids": found.ids,
+        }
         return output.print_json({"type": "Series"} | fields)
     shown = range(len(found))[-output.ROWS_SHOWN_MAX :] if not out else ()
     rows = [(str(found.steps[at]), f"{found.times[at]:.10g}", summary(found.values[at])) for at in shown]

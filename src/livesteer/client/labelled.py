@@ -68,7 +68,9 @@ def series_to_xarray(series: Any, newest: ReplyLike | None) -> Any:
     """Of a `past.Series`. The newest reply gives the coordinates, except those that may differ from step to step."""
     xarray, values, mask = library("xarray", "xarray"), np.ma.getdata(series.values), np.ma.getmaskarray(series.values)
     dims, coords = _coordinates(newest, values[-1]) if newest and values.ndim > 1 else ([], {})
-    if series.columns:
+    if series.ids is not None:
+        dims, coords = ["id", *dims[1:]], {"id": series.ids}
+    elif series.columns:
         dims, coords = ["column"], {"column": list(series.columns)}
     elif "id" in dims:
         dims, coords = ["row", *dims[1:]], {}

@@ -15,6 +15,7 @@ import numpy as np
 
 from livesteer.client import compound
 from livesteer.client.reply import Reply
+from livesteer.model import point_rows
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 from livesteer.wire import api
@@ -28,23 +29,26 @@ class Series:
 
     `gaps` has the first and last step of each stretch of due steps that is lacking. `dropped_before` is None unless
     the store has let the oldest go. `columns` names the numbers of a view that gives several by name.
+    In a record of points, `ids` has every point that any of the steps has, and `columns` has them as text. The second
+    axis of `values` runs over them, and a point is masked at the steps that lack it. Otherwise `ids` is None.
     `order` is the record's index in the log, and `earlier` has those of the records that had its name before it.
     """
 
     def __init__(self, name: str, pages: list[api.Series], newest: Reply | None) -> None:
         last, filled = pages[-1], [it for it in pages if len(it.steps)] or pages
-        if len({(np.shape(it.values)[1:], it.unit, it.columns) for it in filled}) > 1:
+        if len({(np.shape(it.values)[1 if it.ids is None else 2 :], it.unit, it.columns) for it in filled}) > 1:
             raise BadRequest(f"the shape or unit of {name!r} changes within these steps; ask for fewer")
         self.name, self.attempt, self.unit, self.columns = name, last.attempt, filled[0].unit, filled[0].columns
         self.order, self.earlier = last.index, last.earlier
         self.dropped_before = pages[0].dropped_before
         self.gaps = list(dict.fromkeys([gap for page in pages for gap in page.gaps]))
         self.steps, self.times = _joined([it.steps for it in filled]), _joined([it.times for it in filled])
-        self.values: Any = _joined([it.values for it in filled])
-        if any([it.mask is not None for it in filled]):
-            masks = [np.zeros(it.values.shape, bool) if it.mask is None else it.mask for it in filled]
-            fill = np.nan if self.values.dtype.kind == "f" else None
-            self.values = np.ma.masked_array(self.values, _joined(masks), fill_value=fill)
+        values, mask, self.ids = point_rows.join([point_rows.Rows(it.values, it.mask, it.ids) for it in filled])
+        fill = np.nan if values.dtype.kind == "f" else None
+        self.values: Any = values if mask is None else np.ma.masked_array(values, mask, fill_value=fill)
+        if self.ids is not None:
+            components = list(np.ndindex(values.shape[2:]))
+            self.columns = tuple(["_".join(map(str, (id, *at))) for id in self.ids.tolist() for at in components])
         self._newest = newest
 
     def to_xarray(self) -> Any:
@@ -80,6 +84,7 @@ class Series:
     def _write_csv(self, path: Path) -> None:
         """A missing sample is an empty cell, and a gap has a row of those at its first and last step.
 
+        If older steps have been dropped, the last of them has such a row too.
         A heading that a spreadsheet would take for a formula gets a quote.
         """
         with path.open("w", newline="", encoding="utf-8") as file:
@@ -87,7 +92,9 @@ class Series:
             writer.writerow(["'" * it.startswith(tuple("=+-@\t\r")) + it for it in self.headings()])
             values = self.values.reshape(len(self), width := len(self.headings()) - 2).tolist()
             rows = ([*it[:2], *it[2]] for it in zip(self.steps.tolist(), self.times.tolist(), values, strict=True))
-            marks = [[step, *[None] * (1 + width)] for step in sorted({step for gap in self.gaps for step in gap})]
+            lacking = {step for gap in self.gaps for step in gap}
+            lacking |= {first - 1 for first in self.steps[:1].tolist() if first == self.dropped_before}
+            marks = [[step, *[None] * (1 + width)] for step in sorted(lacking)]
             in_order = heapq.merge(rows, marks, key=itemgetter(0))
             writer.writerows(in_order)
 

@@ -137,6 +137,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         _losses(run_state, state, stations | survey.gateways, now) + faults,
         may_pause=cluster.allow_pause,
         unsaved=gateway.unsaved(),
+        leaving_out=gateway.past.leaving_out(),
         versions={name: it.version for name, it in releases.items()} | ({"ranks": of_ranks} if of_ranks else {}),
     )
 

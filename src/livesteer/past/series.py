@@ -2,19 +2,22 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from livesteer.model import point_rows
 from livesteer.model.errors import BadRequest
 from livesteer.past.owed import Last, Owed, after_last
 from livesteer.past.store import STEP_MAX, STEPS, VALUES, WHOLE, Store
 from livesteer.past.stretches import result_at
 from livesteer.wire import api
-from livesteer.wire.past import Due, Form, Spans, Stretch
+from livesteer.wire.past import Due, Spans, Stretch
 
 PAGE_BYTES_MAX = 24 << 20
+_NEW_IDS_BYTES = PAGE_BYTES_MAX // 256  # Each change of ids costs a read, and so counts as this much of a page.
 
 Lineage = list[tuple[int, int]]  # attempts, oldest first, each with the last of its steps that counts
 
@@ -117,6 +120,7 @@ def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tupl
         if steps[0] < since or steps[-1] > until:
             stretch = _cut(stretch, *steps.searchsorted([since, until + 1]).tolist())
         size += 2 * len(stretch.steps) + len(stretch.values) + len(stretch.mask)
+        size += _NEW_IDS_BYTES if shown and shown[-1].form.ids != stretch.form.ids else 0
         if shown and size > PAGE_BYTES_MAX:
             more_from = steps.item(0)
             break
@@ -140,7 +144,7 @@ def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tupl
     if shown:
         series.unit, series.columns = shown[-1].form.unit, shown[-1].form.columns
     if request.values:
-        series.values, series.mask = _values(subject.name, shown)
+        series.values, series.mask, series.ids = _values(store, subject, shown)
     has_newest = shown and request.values
     return series, _reply_at(store, subject, shown[-1].attempt, series.steps.item(-1)) if has_newest else None
 
@@ -234,19 +238,32 @@ def _cut(it: Stretch, low: int, high: int) -> Stretch:
     return Stretch(it.order, it.attempt, it.turn, due, it.form, steps, times, values, mask)
 
 
-def _values(name: str, stretches: list[Stretch]) -> tuple[np.ndarray, Any]:
-    forms = list(dict.fromkeys([it.form for it in stretches])) or [Form("<f8")]
-    if not all([it.dtype for it in forms]):
-        raise BadRequest(f"the value of {name!r} is not a number or an array; read each reply with recorded")
-    checksums = {it.ids for it in forms} - {0}  # Format 4 stored none for some kinds of value.
-    if len({(it.shape, it.unit, it.columns) for it in forms}) > 1 or len(checksums) > 1:
+def _values(store: Store, subject: Subject, stretches: list[Stretch]) -> point_rows.Rows:
+    if not all([it.form.dtype for it in stretches]):
+        raise BadRequest(f"the value of {subject.name!r} is not a number or an array; read each reply with recorded")
+    ids = {form: _ids_of(store, subject, it) for form, it in {it.form: it for it in stretches}.items()}
+    kinds = {(it.shape[ids[it] is not None :], ids[it] is None, it.unit, it.columns) for it in ids}
+    checksums = {it.ids for it in ids if ids[it] is None} - {0}  # Format 4 stored none for some kinds of value.
+    if len(kinds) > 1 or len(checksums) > 1:
         raise BadRequest(
-            f"the ids, shape or unit of {name!r} change in these steps; ask for fewer, or read each with recorded"
+            f"the shape or unit of {subject.name!r} changes in these steps; ask for fewer, or read each with recorded"
         )
-    shape = sum(map(len, stretches)), *forms[0].shape
-    arrays = [np.frombuffer(it.values, it.form.dtype) for it in stretches]
-    values = np.concatenate(arrays).reshape(shape) if arrays else np.empty(0)
-    if not any([it.mask for it in stretches]):
-        return values, None
-    masks = [it.mask or bytes(len(array)) for it, array in zip(stretches, arrays, strict=True)]
-    return values, np.frombuffer(b"".join(masks), bool).reshape(shape)
+    parts = []
+    for it in stretches:
+        values = np.frombuffer(it.values, it.form.dtype).reshape(len(it), *it.form.shape)
+        mask = np.frombuffer(it.mask, bool).reshape(values.shape) if it.mask else None
+        parts.append(point_rows.Rows(values, mask, ids[it.form]))
+    if parts and parts[0].ids is not None:
+        point_bytes = sum([len(it.values) * it.values.itemsize * math.prod(it.values.shape[2:]) for it in parts])
+        if len(ids) > 1 and point_bytes * len(point_rows.all_ids(parts)) > 2 * PAGE_BYTES_MAX:
+            raise BadRequest(f"too many points come and go in these steps of {subject.name!r}; ask for fewer")
+    return point_rows.join(parts) if parts else point_rows.Rows(np.empty(0))
+
+
+def _ids_of(store: Store, subject: Subject, stretch: Stretch) -> np.ndarray | None:
+    """Those of its points, if it has a value for each. The checksum of no ids is 0, as if it listed no points."""
+    form = stretch.form
+    if form.columns or not (form.ids or form.shape[:1] == (0,)):
+        return None
+    ids = _reply_at(store, subject, stretch.attempt, steps_of(stretch).item(0)).result.get("ids")
+    return ids if isinstance(ids, np.ndarray) and ids.shape == form.shape[:1] == np.unique(ids).shape else None

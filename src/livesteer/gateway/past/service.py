@@ -119,6 +119,10 @@ class Past:
         is_due = self._has_records and run_state.published and self._collected != (run_state.attempt, run_state.heard)
         return {"the records": ""} if is_due else {}
 
+    def leaving_out(self) -> list[int]:
+        """The records whose last due steps the budget has left out."""
+        return [index for index, why in self._finisher.lacks.items() if why == LEFT_OUT]
+
     def problems(self) -> list[str]:
         run_state = self._run_state
         is_cut_off = run_state.settled and run_state.published and not (run_state.is_whole or self._log.sealed)
