@@ -8,6 +8,7 @@ import secrets
 import shutil
 import signal
 import socket
+from contextlib import contextmanager, nullcontext
 from itertools import count
 from random import Random
 
@@ -113,6 +114,14 @@ class Log:
     def __exit__(self, *_):
         with self._runner:
             self._runner.run(self._log.close())
+
+
+@contextmanager
+def out_of_reach(folder):
+    """As on a machine that doesn't have it."""
+    hidden = folder.rename(folder.with_name(f"{folder.name}, out of reach"))
+    yield
+    hidden.rename(folder)
 
 
 def ack(folder, count, applied=False):
@@ -252,27 +261,32 @@ def test_init_on_the_gateways_host_does_not_vouch_for_a_folder_that_is_then_copi
     ack(site.folder, 1)
     monkeypatch.setenv("LIVESTEER_NODE", "127.0.0.3")
     tool(site, *(move := ("init", "--resume", "--gateway-hosts")), "127.0.0.3")
-    ack(shutil.copytree(site.folder, site.home / "copy"), 3)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    with out_of_reach(site.folder):
+        ack(copy, 3)
     assert "its own copy of the folder" in tool(site, "backup", site.home / "backup", code=2)
     assert "has never used" in tool(site, *move, "127.0.0.4", code=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 805: that gateway may be running in a copy")
-def test_a_job_that_ends_before_its_gateway_has_started_leaves_the_log_in_no_doubt(site, monkeypatch):
+def test_a_job_that_ends_before_its_gateway_has_started_costs_one_adopt(site):
     tool(site, "init")
     ack(site.folder, 1)
     for host in ("127.0.0.2", "127.0.0.3"):
-        monkeypatch.setenv("LIVESTEER_NODE", host)
         tool(site, "init", "--resume", "--gateway-hosts", host)
+        assert "`livesteer adopt`" in tool(site, "backup", site.home / "backup", code=2)
+        tool(site, "adopt")
         tool(site, "backup", site.home / "backup")
+    assert ack(site.folder, 1) == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 811: that gateway may be running in a copy")
 def test_a_move_to_a_wrong_host_can_be_corrected(site):
     tool(site, "init", "--gateway-hosts", "127.0.0.2")
     ack(site.folder, 1)
-    for host in ("127.0.0.3", "127.0.0.4"):
-        tool(site, "init", "--resume", "--gateway-hosts", host)
+    tool(site, *(move := ("init", "--resume", "--gateway-hosts")), "127.0.0.3")
+    assert "`livesteer adopt`" in tool(site, *move, "127.0.0.4", "--gone", "127.0.0.3", code=2)
+    tool(site, "adopt")
+    tool(site, *move, "127.0.0.4")
+    assert ack(site.folder, 1) == [2]
 
 
 def test_a_backup_fails_if_the_gateway_says_that_its_log_has_gone_back(site, monkeypatch):
@@ -293,17 +307,23 @@ def test_a_later_restores_gateway_must_be_accounted_for_too(site):
     assert "still running" in tool(site, *restore, code=2)
 
 
-def test_the_log_that_a_moved_gateway_left_behind_is_not_backed_up_as_the_runs(site):
+@pytest.mark.parametrize("is_in_reach", [False, True])
+def test_the_log_that_a_moved_gateway_left_behind_is_not_backed_up_as_the_runs(site, is_in_reach):
     tool(site, "init", "--gateway-hosts", "127.0.0.2")
     ack(site.folder, 1)
     tool(site, "replace", "127.0.0.2", "127.0.0.3")
-    ack(copy := shutil.copytree(site.folder, site.home / "copy"), 2)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    with nullcontext() if is_in_reach else out_of_reach(site.folder):
+        ack(copy, 2)
     moved = gateway(site, "moved", "--dir", copy)
     assert "has acked 3 commands" in tool(site, "backup", site.home / "backup", code=2)
     assert not (site.home / "backup").exists()
     site.end(moved)
     assert "may lack the newest commands" in tool(site, "backup", site.home / "backup", code=2)
-    assert "can't all be named" in lose(site, site.home / "backup")
+    if is_in_reach:
+        assert not restore(site, site.home / "backup")[1] and ack(site.folder, 1) == [4]
+    else:
+        assert "can't all be named" in lose(site, site.home / "backup")
 
 
 def test_a_restore_into_a_new_folder_keeps_the_budget_that_overruled_a_clients(site):
@@ -335,9 +355,11 @@ def test_any_series_of_restores_names_the_commands_that_each_drops(site, seed):
         held = backups[backup]
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="bug 805: that gateway may be running in a copy")
-def test_a_whole_log_is_backed_up_though_the_moved_gateway_has_never_started(site):
+def test_a_whole_log_is_backed_up_after_adopt_though_the_moved_gateway_has_never_started(site):
     tool(site, "init", "--gateway-hosts", "127.0.0.2")
     ack(site.folder, 1)
     tool(site, "init", "--resume", "--gateway-hosts", "127.0.0.3")
+    with pytest.raises(UsageError, match="`livesteer adopt`"):
+        asyncio.run(export_run(site.folder, site.home / "backup"))
+    tool(site, "adopt")
     asyncio.run(export_run(site.folder, site.home / "backup"))

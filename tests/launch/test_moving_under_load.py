@@ -230,7 +230,7 @@ def test_a_copys_backup_passes_for_whole_only_beside_its_original(site, is_in_re
     if not is_in_reach:
         site.folder.rename(site.home / "far away")
     site.folder = copy
-    tool(site, "backup", site.home / "backup")
+    tool(site, "backup", site.home / "backup", code=0 if is_in_reach else 2)
     assert restore(site, site.home / "backup")[1] != is_in_reach
 
 
@@ -252,12 +252,11 @@ def test_a_copy_of_the_gateways_data_does_not_vouch_for_a_copy_of_the_folder(sit
         log.ack()
     shutil.rmtree(site.home / "data")
     site.folder = copy
-    tool(site, "backup", site.home / "backup", "--data", data)
+    tool(site, "backup", site.home / "backup", "--data", data, code=2)
     site.folder = site.home / "elsewhere"
     assert "may have gone on" in lose(site, site.home / "backup")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1310: it may be an archive")
 def test_a_backup_fails_in_a_copy_that_is_behind_an_original_out_of_reach(site):
     tool(site, "init")
     ack(site.folder, 1)

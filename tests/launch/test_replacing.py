@@ -23,7 +23,7 @@ from livesteer.past.store import Store, path_of, reading_store
 from livesteer.tree.topology import swap
 from livesteer.wire import blobs, codec, link, secure, tree
 from livesteer.wire.past import Holdings, Note, Parcel
-from tests.launch.test_moving import Log, ack, gateway, site, tool  # noqa: F401
+from tests.launch.test_moving import Log, ack, gateway, out_of_reach, site, tool  # noqa: F401
 from tests.log.test_exports import BLOB, DATA
 from tests.support.deployment import until
 
@@ -161,7 +161,8 @@ def test_a_replacement_that_was_made_in_a_copy_is_not_overlooked_in_the_original
     ack(copy := shutil.copytree(site.folder, site.home / "copy"), 2)
     take_over(site, copy)
     until(lambda: load_cluster(own).layout.version, "the station to tell its folder")
-    assert "has acked 3 commands" in tool(site, "backup", site.home / "backup", code=2)
+    said = tool(site, "backup", site.home / "backup", code=2)
+    assert ("has acked 3 commands" if station_has == "the original" else f"has gone on in {copy}") in said
     assert "still running" in tool(site, "init", "--resume", code=2)
 
 
@@ -176,11 +177,15 @@ def test_no_successor_is_given_a_log_that_the_last_gateway_left_behind(site):
     tool(site, "init", "--nodes", "localhost", "--gateway-hosts", NODE, "--spares", NEW)
     ack(site.folder, 1)
     tool(site, "replace", NODE, second := "127.0.0.3")
-    ack(shutil.copytree(site.folder, site.home / "copy"), 2)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    with out_of_reach(site.folder):
+        ack(copy, 2)
     assert "has never used" in tool(site, "replace", second, NEW, code=2)
+    assert "has never used" in tool(site, "replace", second, NEW, "--gone", code=2)
     asyncio.run(Tender(site.folder, None, 1.0, (said := []).append)._replace(second))
     assert "has never used" in said[0]
-    tool(site, "replace", second, NEW, "--gone")
+    tool(site, "adopt")
+    tool(site, "replace", second, NEW)
 
 
 def test_a_spare_that_waits_in_a_copy_of_the_folder_hears_of_its_turn(site):
@@ -234,7 +239,8 @@ def run_successor(site, copy):
             run.set_budget(0.2)
             return True
 
-    job = gateway(site, "wrong", "--dir", copy)
+    with out_of_reach(site.folder):
+        job = gateway(site, "wrong", "--dir", copy)
     until(sets_budget, "a change of the budget")
     return job
 
@@ -243,35 +249,40 @@ def run_successor(site, copy):
     "since",
     [
         "nothing",
+        "it only served in a copy",
         "it ran in a copy",
         "it ran in a copy, and was itself replaced there",
         "the station restarted",
         "the station restarted in an earlier copy",
     ],
 )
-def test_a_station_can_vouch_that_a_wrong_successor_never_ran(site, since):
+def test_no_station_vouches_that_a_wrong_successor_never_ran(site, since):
     (station,), copy = name_a_successor(site)
     if since.startswith("it ran"):
         site.kill(run_successor(site, copy))
+    elif since.startswith("it only"):
+        with out_of_reach(site.folder):
+            site.kill(gateway(site, "wrong", "--dir", copy))
     elif since.startswith("the station"):
         site.kill(station)
         start_station(site, "again", *["--dir", site.home / "earlier"] * ("earlier" in since))
     if "itself" in since:
         site.must("livesteer", "replace", WRONG, "127.0.0.4", "--dir", copy)
-    tool(site, "replace", "127.0.0.4" if "itself" in since else WRONG, NEW, code=0 if since == "nothing" else 2)
+    assert "`livesteer adopt`" in tool(site, "replace", "127.0.0.4" if "itself" in since else WRONG, NEW, code=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 811: it may have restarted in an earlier copy")
-def test_a_station_that_has_served_no_gateway_can_vouch_too(site):
+def test_a_wrong_successor_is_corrected_after_adopt(site):
     site.init("--nodes", "localhost", "--gateway-hosts", NODE)
     ack(site.folder, 1)
     start_station(site, "station")
     tool(site, "replace", NODE, WRONG)
     until(lambda: asyncio.run(swap(it := load_cluster(site.folder), it.stations[0])), "the station to hear of it")
+    assert "`livesteer adopt`" in tool(site, "replace", WRONG, NEW, code=2)
+    tool(site, "adopt")
     tool(site, "replace", WRONG, NEW)
+    assert ack(site.folder, 1) == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1497")
 def test_a_station_that_was_replaced_in_the_copy_does_not_vouch(site):
     (station,), copy = name_a_successor(site, "--station-hosts", "127.0.0.5")
     station.send_signal(signal.SIGSTOP)
@@ -290,8 +301,7 @@ def test_a_station_that_was_frozen_does_not_vouch_alone(site):
     assert "has never used" in tool(site, "replace", WRONG, NEW, code=2)
 
 
-@pytest.mark.parametrize("then", ["thaws", "ends", "is replaced"])
-def test_a_successor_in_a_copy_confirms_nothing_while_every_station_could_vouch_that_it_never_ran(site, then):
+def test_a_successor_in_a_copy_needs_no_station_to_go_on_and_the_first_folder_stays_refused(site):
     def begins():
         cluster, begin = load_cluster(copy), [tree.Call(), tree.Begin("nonce", None, [], 0)]
         decoder = codec.decoder(tree.Verdict | tree.Beat)
@@ -300,19 +310,10 @@ def test_a_successor_in_a_copy_confirms_nothing_while_every_station_could_vouch_
 
     (station,), copy = name_a_successor(site, "--station-hosts", "127.0.0.5")
     station.send_signal(signal.SIGSTOP)
-    site.kill(gateway(site, "wrong", "--dir", copy))
-    job = gateway(site, "again", "--dir", copy)
-    assert not begins()
-    with pytest.raises(Unavailable), livesteer.connect(copy, timeout=2) as run:
-        run.set_budget(0.2)
-    if then == "is replaced":
-        site.must("livesteer", "replace", "127.0.0.5", "127.0.0.6", "--dir", copy)
-    elif then == "thaws":
-        station.send_signal(signal.SIGCONT)
-    else:
-        site.kill(station)
+    job = run_successor(site, copy)
     until(begins, "the gateway to go on")
     site.kill(job)
+    station.send_signal(signal.SIGCONT)
     tool(site, "replace", WRONG, NEW, code=2)
 
 

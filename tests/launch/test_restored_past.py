@@ -220,6 +220,15 @@ def test_a_backup_that_failed_for_want_of_records_does_not_pass_for_whole(site, 
     lose(site, backup)
 
 
+def test_a_copys_backup_has_what_its_original_has_recorded_since(site, backup):
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    record(site, Note("peak", (1, 2), b"final"))
+    site.folder = copy
+    tool(site, "backup", backup)
+    with reading_store(backup) as store:
+        assert store.note("peak").data == b"final"
+
+
 @pytest.mark.parametrize("trouble", ["damaged", "purged"])
 def test_a_copys_backup_leaves_its_originals_records_to_the_restore(site, backup, trouble):
     copy = shutil.copytree(site.folder, site.home / "copy")
@@ -229,7 +238,7 @@ def test_a_copys_backup_leaves_its_originals_records_to_the_restore(site, backup
     else:
         shutil.rmtree(site.folder / "runs")
     site.folder = copy
-    tool(site, "backup", backup)
+    tool(site, "backup", backup, code=2)
     site.folder = site.home / "new"
     assert "Any records and tracks" in lose(site, backup)
 
@@ -305,7 +314,6 @@ def test_an_original_that_was_put_back_in_place_is_still_heeded(site, backup):
     tool(site, "backup", site.home / "stale", code=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1495: it looks like an unused copy")
 def test_a_folder_that_was_put_back_in_place_gives_a_whole_backup(site, backup):
     put_back_in_place(site.folder)
     tool(site, "backup", site.home / "fresh")

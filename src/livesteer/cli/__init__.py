@@ -39,6 +39,7 @@ _LAUNCHING = (
     "tend",
     "backup",
     "branch",
+    "adopt",
 )
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livesteer.cli import launch_options as options
 from livesteer.launch.folder import HOSTS, write_private
-from livesteer.model.cluster import FILE_NAME, Branch, Cluster
+from livesteer.model.cluster import FILE_NAME, Branch, Cluster, load_cluster
 from livesteer.model.errors import UsageError
 
 if TYPE_CHECKING:
@@ -79,6 +79,23 @@ def branch(
         click.echo(f"Start it with `livesteer run {place} -- SOLVER`, or a demo's with `livesteer demo {place}`")
 
 
+@click.command()
+@options.folder
+@_data
+def adopt(folder: Path, data: Path | None) -> None:
+    """Say that this folder has the newest copy of the run, when a message asks for that.
+
+    A lone gateway's log then has its home here, and the folder's tokens are kept. Commands that were acked in another
+    copy are given up, and tokens that were revoked only there count again.
+    """
+    from livesteer.cli.client_tokens import keep_tokens
+    from livesteer.launch.moving import adopt_log
+
+    if news := adopt_log(folder, load_cluster(folder), data):
+        click.echo(news)
+    keep_tokens(folder)
+
+
 def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster, remains: Remains, accepts: bool) -> Cluster:
     """The run of this backup, laid out like `new`. Its secret is new, which shuts out the processes of `old`."""
     from livesteer.log import restoring
@@ -133,4 +150,4 @@ def keep_cluster_file(folder: Path, cluster: Cluster) -> None:
     write_private(kept_path(folder, cluster), (folder / FILE_NAME).read_bytes())
 
 
-COMMANDS = [backup, branch]
+COMMANDS = [backup, branch, adopt]

@@ -67,6 +67,10 @@ def adopt(folder: Path) -> None:
 
     This becomes the original folder, in which you revoke. So don't run it in a gateway's copy.
     """
+    keep_tokens(folder)
+
+
+def keep_tokens(folder: Path) -> None:
     if load_cluster(folder).home != folder.stat().st_ino:
         with Claims() as claims:
             claims.folder(folder)
@@ -105,6 +109,8 @@ def list_(folder: Path, as_json: bool) -> None:
 @_folder
 def revoke(folder: Path, who: str) -> None:
     """Revoke all of a user's tokens, or one by its id. Connections that use them are closed."""
+    from livesteer.log.home import folder_of_home, is_copy
+
     cluster = load_cluster(folder)
     revoked = {it.id: it.user for it in tokens.revoke(folder, who)}
     untold = [it for index in range(len(cluster.gateways)) if (it := _tell(folder, cluster, index, who, revoked))]
@@ -114,9 +120,11 @@ def revoke(folder: Path, who: str) -> None:
         unasked = f". There was no answer from {', '.join(untold)}" if untold else ""
         raise UsageError(f"no token has that user or id; see `livesteer token list`{unasked}")
     if untold:
+        there = folder_of_home(folder, cluster) if is_copy(folder, cluster) else None
         raise Unavailable(
             f"revoked in {folder}, but not on {', '.join(untold)}. A gateway with its own copy of the folder takes the "
             "token until it hears of this: copy tokens/ there, or run this again once it is up"
+            + (f". The log's home is {there}" if there else "")
         )
     if _is_copy(folder, cluster):
         raise UsageError(

@@ -34,6 +34,8 @@ from livesteer.launch.hosts import addresses_in, expand_hosts, hosts_in_machine_
 from livesteer.launch.plan import CELL_SIZE_DEFAULT, PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
 from livesteer.launch.supervisor import Job, Supervisor
 from livesteer.launch.topology import KINDS, address_of, hosts_by_kind, slots_on, write_hosts
+from livesteer.log import home
+from livesteer.log.marks import host_code
 from livesteer.model.cluster import FILE_NAME, Cluster, Layout, load_cluster, same_host, split_address
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -124,7 +126,7 @@ def init(
             keeps_etcd = not source and bool(old.log.endpoints) and old.log.endpoints == cluster.log.endpoints
             move.check(keeps_etcd)
             if not source:
-                move.check_log_is_here(cluster)
+                home.check_is_newest(folder, old, moves=host_code(old, 0) != host_code(cluster, 0))
         cluster = restored(source, folder, old, cluster, remains, accept_loss) if source and remains else cluster
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
@@ -142,7 +144,7 @@ def init(
     if old and not source and old.log.endpoints and old.layout.hosts.get("gateway") != cluster.layout.hosts["gateway"]:
         lines.append(COPY_DATA)
     if move:
-        move.fence()
+        move.fence(cluster)
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
     if cluster.restore:
         keep_cluster_file(folder, cluster)

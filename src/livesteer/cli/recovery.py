@@ -21,7 +21,7 @@ from livesteer.launch.claims import Claims
 from livesteer.launch.losses import LOST_S_DEFAULT, can_tell, heard_nodes
 from livesteer.launch.restarts import Restarts, StatusWatch
 from livesteer.launch.tending import Tender
-from livesteer.log.marks import is_unused_copy
+from livesteer.log import home
 from livesteer.model.cluster import Cluster, load_cluster, same_host
 from livesteer.model.errors import SteeringError, UsageError
 from livesteer.tree.topology import learn
@@ -45,7 +45,7 @@ def replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -
     attempt. If this is interrupted, run it again.
     """
     cluster = load_cluster(folder)
-    if topology.has_lone_gateway(cluster, old) and is_unused_copy(folder, cluster):
+    if topology.has_lone_gateway(cluster, old) and home.is_copy(folder, cluster):
         asyncio.run(topology.check_shares_data(folder, cluster, None, gone))
     slots = _replace(folder, old, new, address, gone)
     if any(same_host(it, new) for it in cluster.layout.spares):
@@ -62,7 +62,9 @@ def replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -
     click.echo("\n".join(lines))
 
 
-def _replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -> list[tuple[str, int]]:
+def _replace(
+    folder: Path, old: str, new: str, address: str | None, gone: bool, data: Path | None = None
+) -> list[tuple[str, int]]:
     with Claims() as claims:
         claims.folder(folder)
         topology.require_layout(cluster := load_cluster(folder))
@@ -70,8 +72,8 @@ def _replace(folder: Path, old: str, new: str, address: str | None, gone: bool) 
         asyncio.run(topology.catch_up(folder, cluster))
     if not same_host(old, new) and (done := [it for it in topology.slots_on(cluster, new) if it in had]):
         return done
-    if not gone:
-        asyncio.run(topology.check_successors_log(folder, cluster, old))
+    if topology.has_lone_gateway(cluster, old):
+        home.check_is_newest(folder, cluster, data=data)
     with_node = _loses_node(folder, cluster, old, new, gone)
     planned = topology.plan_replacement(cluster, old, new, with_node, address)
     asyncio.run(topology.spread_data(cluster, planned, gone, partial(click.echo, err=True)))
@@ -141,7 +143,7 @@ def spare(
     if old and (topology.slots_on(cluster, old) or not topology.slots_on(cluster, host)):
         if topology.has_lone_gateway(cluster, old):
             asyncio.run(topology.check_shares_data(folder, cluster, given["data"], gone))
-        slots = _replace(folder, old, host, address, gone)
+        slots = _replace(folder, old, host, address, gone, given["data"])
     else:  # An earlier start may have made the replacement.
         slots = topology.slots_on(cluster, host)
     slots = slots or topology.slots_on(asyncio.run(_stand_by(folder, cluster, host, given["listen"])), host)

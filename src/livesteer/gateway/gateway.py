@@ -52,8 +52,6 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-_UNKNOWN = "this gateway runs in a copy of the folder, and no station has heard of it; start a station, or replace one"
-
 
 class Gateway:
     def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path, listen: str | None = None) -> None:
@@ -66,7 +64,6 @@ class Gateway:
         # These serve the tree's callers, by the type of their request.
         self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}
         self.seed: Path | None = None  # The run has been restored from this backup.
-        self.introduction: asyncio.Task[None] | None = None  # of a lone successor to a station
         self.presence = Presence(cluster, index)
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
@@ -285,20 +282,12 @@ class Gateway:
         self.queries.run_state_changed()
         self.subscriptions.run_state_changed()
 
-    @property
-    def _is_unknown(self) -> bool:
-        """The stations could then all say that it never ran. Commands need no such check, since they need a station."""
-        return self.introduction is not None and not self.introduction.done()
-
     def _called(self, link: Link, request: Any) -> None:
         if isinstance(request, tree.Bulk):
             self._blob_server.serve(link, request.request)
         elif isinstance(request, tree.Errand):
             if not self.recorder.broken:
                 self.log.run_errand(request.request)
-        elif isinstance(request, tree.Begin | tree.Seal | tree.Finish) and self._is_unknown:
-            link.send(tree.Denied(_UNKNOWN, final=False))
-            link.close(flush=True)
         else:
             self.spawn(self.services.get(type(request), self._log_server.serve)(link, request))
 
@@ -368,8 +357,6 @@ class Gateway:
                 found = await self._ask_nodes() if request.nodes else None
                 connected = await self.presence.everywhere(request.timeout_s / 4) if request.connected else None
                 return replace(status.describe(self, request.id, found or {}), connected=connected)
-            case api.SetBudget() if self._is_unknown:
-                raise Unavailable(_UNKNOWN)
             case api.SetBudget():
                 return await self._budgets.change(caller, request)
         raise BadRequest(f"{type(request).__name__} is not a request")

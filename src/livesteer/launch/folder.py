@@ -99,7 +99,8 @@ def run_folder(folder: Path, cluster: Cluster, data: Path | None = None) -> Path
 
 
 def write_cluster(folder: Path, cluster: Cluster) -> None:
-    write_json(folder / FILE_NAME, msgspec.structs.replace(cluster, home=folder.stat().st_ino))
+    path = os.fsencode(folder.resolve()).decode(errors="replace")
+    write_json(folder / FILE_NAME, msgspec.structs.replace(cluster, home=folder.stat().st_ino, written_in=path))
 
 
 def write_connection(folder: Path, urls: list[str], token: str, ca: Path | None = None, run_id: str = "") -> None:

@@ -27,9 +27,9 @@ import msgspec
 from msgspec.structs import replace
 
 from livesteer.launch.folder import write_json
-from livesteer.launch.topology import check_not_left_behind
-from livesteer.log import marks
-from livesteer.log.opening import log_path
+from livesteer.log import home, marks
+from livesteer.log.carrying import end_of_file
+from livesteer.log.exporting import ask_gateways
 from livesteer.log.restoring import kept_clusters, restore_number
 from livesteer.log.settings import live_gateways_in
 from livesteer.log.sqlite_files import disown
@@ -80,21 +80,12 @@ class Move:
                 f"its host is gone for good, and then add --gone {hosts}"
             )
 
-    def check_log_is_here(self, new: Cluster) -> None:
-        """For a move that goes on with a lone gateway's log."""
-        old = self.earlier[0]
-        if old.log.endpoints or not old.layout.id or marks.host_code(old, 0) == marks.host_code(new, 0):
-            return
-        host = old.layout.hosts["gateway"][0]
-        if not any(same_host(host, it) for it in self._gone):
-            check_not_left_behind(self._folder, old, f"--gone {host}")
-
     def take_logs(self) -> None:
         """Those in this folder, so that what is read of them next is all that they will ever have acked."""
         for log in filter(None, map(self._log_here, self.earlier)):
             disown(log.parent)
 
-    def fence(self) -> None:
+    def fence(self, new: Cluster) -> None:
         """Just before cluster.json is written."""
         self.take_logs()
         for cluster in self.earlier:
@@ -103,14 +94,15 @@ class Move:
                 marks.name_host(paths, marks.host_code(cluster, 0))  # Those of formats 1 to 4 name none.
             if cluster.layout.id and (not log or self._gone):
                 write_json(self._folder / f"former-{cluster.layout.id}.json", cluster)
+        if new.log_id == (old := self.earlier[0]).log_id:
+            has_moved = home.has_moved(home.log_of(self._folder, old), new)
+            asyncio.run(home.hand_on(self._folder, old, marks.host_code(new, 0) if has_moved else 0))
 
     def _log_here(self, cluster: Cluster) -> Path | None:
         """The file that its gateway writes, if that is in this folder and is no copy."""
-        log = log_path(cluster, self._folder / "runs" / cluster.run_id / "gateway0")
-        is_original = cluster.home in (0, self._folder.stat().st_ino) and not cluster.log.endpoints
-        found = marks.read_marks([marks.mark_beside(log), *marks.marks_in(self._folder, cluster)]).values()
-        is_in_use = len({it.place for it in found}) < 2 and not marks.is_left_behind(cluster, 0, marks.mark_beside(log))
-        return log if is_original and log.exists() and is_in_use else None
+        log = home.log_path(cluster, self._folder / "runs" / cluster.run_id / "gateway0")
+        is_home = log.exists() and not (home.is_copy(self._folder, cluster) or home.has_moved(log, cluster))
+        return log if is_home and not cluster.log.endpoints else None
 
     def _has_been_used(self, cluster: Cluster) -> bool:
         has_started = started_file(self._folder, cluster.run_id).exists() and not cluster.restore
@@ -144,6 +136,23 @@ def laid_out_after(earlier: Iterable[Cluster], new: Cluster) -> Cluster:
     """The clock only helps where the folder has gone back, and so has forgotten a move."""
     generation = max([int(time.time()), *(it.layout.generation + 1 for it in earlier)])
     return replace(new, layout=replace(new.layout, id=f"{generation}-{secrets.token_hex(4)}"))
+
+
+def adopt_log(folder: Path, cluster: Cluster, data: Path | None) -> str:
+    """Makes a lone gateway's log here the home. Returns what to tell the operator, if anything has changed."""
+    log, mark = home.log_of(folder, cluster, data), marks.mark_in(folder, cluster.log_id, 0)
+    has_moved = marks.is_left_behind(cluster, 0, mark) or home.has_moved(log, cluster)
+    if cluster.log.endpoints or not (has_moved or home.is_copy(folder, cluster, data and log)):
+        return ""
+    if asyncio.run(ask_gateways(cluster, [mark]))[0] is not None:
+        raise UsageError(f"the run's gateway is serving at {cluster.gateways[0].tree}; end it first")
+    if not log.exists() and data:
+        raise UsageError(f"there is no {log}; give the gateway's --data, on its machine")
+    if not log.exists():  # It is on the gateway's own disk, and the marks will show whether that is the newest.
+        marks.name_host([mark], marks.host_code(cluster, 0))
+        return ""
+    asyncio.run(home.adopt(log, folder, cluster))
+    return f"The log's home is now {log.parent}, with {end_of_file(log).head} commands. Use no other copy of it."
 
 
 def check_none_runs(clusters: Iterable[Cluster]) -> None:

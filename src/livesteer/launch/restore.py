@@ -9,10 +9,9 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from livesteer.log import marks
+from livesteer.log import home, marks
 from livesteer.log.carrying import Carried, carry_log, end_of_file
 from livesteer.log.dropped import commands_dropped, epoch_of
-from livesteer.log.exporting import original_of
 from livesteer.log.restoring import kept_path, seed_path
 from livesteer.log.settings import source_of, was_open
 from livesteer.log.sqlite_files import reading, record_in
@@ -24,11 +23,11 @@ Place = tuple[Path, Cluster]
 
 
 def places_of_run(backup: Path, folder: Path, old: Cluster | None) -> list[Place]:
-    """The run's, of any copy's original, the backup's folder and this one. It may have gone on in each."""
+    """The folders of the log's home, of the backup and of this restore. It may have gone on in each."""
     places = [(folder, old)] if old else []
     if (source := source_of(backup)) and not (old and (old.run_id != source[1].run_id or folder.samefile(source[0]))):
         places.insert(0, source)
-    for original in [original_of(*it) for it in places if marks.is_unused_copy(*it)]:
+    for original in [home.folder_of_home(*it) for it in places if home.is_copy(*it)]:
         if original and not any(original.samefile(it) for it, _ in places):
             places.insert(0, (original, load_cluster(original)))
     return places
@@ -80,7 +79,7 @@ class Remains:
         found, control = marks.read_marks(marks.marks_in(folder, old)).values(), carried.end.control
         roots = {it.data_root for it in found if it.data_root.resolve() != (folder / "runs").resolve()}
         has_own_files = any((folder / "runs" / old.run_id).glob("gateway*"))
-        if marks.is_unused_copy(folder, old) and not carried.is_sure and (has_own_files or not carried.theirs):
+        if not carried.is_sure and (has_own_files or not carried.theirs) and home.is_copy(folder, old):
             roots = set()  # They are the original's, whose log was not read.
         homes = [it / old.run_id for it in (*roots, folder / "runs")]
         is_same_log = control.epochs[-1] == epoch_of(old)

@@ -304,9 +304,6 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     front.connections.keyring.is_original = cluster.home == Path(role.folder).stat().st_ino
     revocations = Revocations(Path(role.folder), cluster, front.connections.keyring, log)
     gateway.services[tree.Revoked] = revocations.answer
-    if topology.must_tell_a_station(Path(role.folder), cluster):
-        gateway.introduction = asyncio.create_task(topology.tell_a_station(cluster))
-        stack.callback(gateway.introduction.cancel)
     await _start(gateway, stack)
     gateway.spawn(tell_former_gateways(Path(role.folder), cluster))
     await revocations.keep_up(role.index, gateway.spawn)

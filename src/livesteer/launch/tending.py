@@ -32,6 +32,7 @@ from livesteer.launch.restarts import SURVIVORS_S, Restarts, StatusWatch, is_a_d
 from livesteer.launch.sentinel import Sentinel
 from livesteer.launch.supervisor import describe_exit
 from livesteer.launch.system import WARNING_SIGNALS
+from livesteer.log import home
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import SteeringError
 from livesteer.rank.log.takeover import attempt_in, closed_file, started_file
@@ -267,8 +268,8 @@ class Tender:
                 self._losses.passed_over.remove(spare)
             with Claims() as claims:
                 claims.folder(self._folder)
-                if host not in self._heirs.values():  # A spare has this folder.
-                    await topology.check_successors_log(self._folder, self._cluster, host)
+                if topology.has_lone_gateway(self._cluster, host):  # Only a spare is known to have had this folder.
+                    home.check_is_newest(self._folder, self._cluster, moves=host not in self._heirs.values())
                 await topology.replace_host(self._folder, host, spare, with_node=with_node)
             self._cluster = load_cluster(self._folder)
         except (SteeringError, OSError) as error:

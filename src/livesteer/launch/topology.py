@@ -8,8 +8,7 @@
 6. A topology is in the log or the folder before any role hears of it, so no version is ever given twice.
 7. Before a person replaces a gateway, those that stay give each other their arrays and records.
 8. A lone gateway that is serving is handed over only to a host that shares its data folder. Any copy would be stale.
-9. A lone successor in a copy of the folder confirms nothing until it has told a station. So the first folder's log is
-   still the newest if every station says that the last gateway it knew is the one that wrote that log.
+9. A lone gateway is replaced only where its log has its home. See log/home.py.
 
 journal/topology.md gives the reasons.
 """
@@ -30,7 +29,7 @@ from msgspec.structs import replace
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import CONNECTION, HOSTS, run_folder, write_json, write_private
 from livesteer.launch.plan import count_up_from
-from livesteer.log import marks
+from livesteer.log import home, marks
 from livesteer.log.fence import supersedes
 from livesteer.log.sqlite_files import disown
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace, Topology, load_cluster, same_host, split_address
@@ -155,6 +154,8 @@ async def replace_host(
             )
             if is_lone:
                 disown(run_folder(folder, cluster) / "gateway0")
+            if is_lone and by_hand:  # `tend` gives the log only to a spare that shares it.
+                await home.hand_on(folder, load_cluster(folder), marks.host_code(planned, 0))
             update_folder(folder, planned)
             parents = [*cluster.all_stations, *(place.tree for place in cluster.gateways)]
             await asyncio.gather(*(calls.swap(cluster, it, _GLANCE_S) for it in parents))
@@ -197,35 +198,6 @@ async def spread_data(cluster: Cluster, planned: Topology, is_gone: bool, say: C
         await asyncio.gather(*map(spread_from, staying))
 
 
-def check_not_left_behind(folder: Path, cluster: Cluster, word: str) -> None:
-    """Raises unless the lone gateway's marks are here. `word` is the option that overrules this."""
-    (mark,) = marks.marks_in(folder, cluster)
-    if any(it.host for it in marks.read_marks([mark]).values()) and marks.is_left_behind(cluster, 0, mark):
-        raise UsageError(
-            f"the gateway on {cluster.layout.hosts['gateway'][0]} has never used {folder}. If it has run with a copy, "
-            f"that has the newest commands, so go on from there. If it never ran, or its copy is lost, add {word}"
-        )
-
-
-async def check_successors_log(folder: Path, cluster: Cluster, old: str) -> None:
-    """For a replacement of `old`, whose successor would open any log that is in the folder."""
-
-    async def last_served_by(station: str) -> int | None:
-        with suppress(OSError):
-            served = await calls.call(cluster, station, tree.Move(cluster.topology), _PROBE_S)
-            return marks.host_code(served, 0) if served.layout.id == cluster.layout.id else None
-        return None
-
-    has_log = any(run_folder(folder, cluster).glob("gateway0/log-*.sqlite")) and not cluster.log.endpoints
-    if has_log and ("gateway", 0) in slots_on(cluster, old):
-        try:
-            check_not_left_behind(folder, cluster, "--gone to `livesteer replace`")
-        except UsageError:
-            writers = {it.host for it in marks.read_marks(marks.marks_in(folder, cluster)).values()}
-            if set(await asyncio.gather(*map(last_served_by, cluster.all_stations))) != writers:
-                raise
-
-
 def void_predecessors_locks(folder: Path, cluster: Cluster, index: int, data: Path) -> None:
     """For a gateway, before it opens its files. The one that it follows on another host may be frozen."""
     mark = marks.mark_in(folder, cluster.log_id, index)
@@ -235,37 +207,10 @@ def void_predecessors_locks(folder: Path, cluster: Cluster, index: int, data: Pa
         disown(data)
 
 
-def must_tell_a_station(folder: Path, cluster: Cluster) -> bool:
-    """For a gateway: whether it may be a lone successor whose log is in a copy of the folder."""
-    return bool(cluster.layout.version) and not cluster.log.endpoints and cluster.home != folder.stat().st_ino
-
-
-async def tell_a_station(cluster: Cluster) -> None:
-    """One that is not running will do too, since it will start with no memory of any gateway."""
-
-    async def tell(index: int) -> None:
-        while True:
-            try:
-                with suppress(ConnectionRefusedError):
-                    await calls.call(cluster, cluster.all_stations[index], tree.Move(cluster.topology, True), _PROBE_S)
-                return
-            except OSError:
-                await asyncio.sleep(calls.CALL_EVERY_S)
-
-    telling = [asyncio.create_task(tell(it)) for it in range(len(cluster.all_stations))]
-    try:
-        await next(asyncio.as_completed(telling))
-    finally:
-        for task in telling:
-            task.cancel()
-
-
 async def check_shares_data(folder: Path, cluster: Cluster, root: Path | None, is_gone: bool) -> None:
     """Raises if the lone gateway doesn't find a new file under this --data, or is silent and that may be a copy."""
     data = run_folder(folder, cluster, root) / "gateway0"
-    may_be_copy = marks.is_unused_copy(folder, cluster) or any(
-        marks.are_copies([marks.mark_beside(data / f"log-{cluster.log_id}.sqlite")]).values()
-    )
+    may_be_copy = home.is_copy(folder, cluster, home.log_path(cluster, data))
     probe = data / f"{calls.PROBE}{secrets.token_hex(8)}"
     with suppress(OSError):
         probe.touch()

@@ -9,7 +9,8 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from livesteer.log.command_log import CommandLog
     from livesteer.log.exporting import export, export_run
-    from livesteer.log.opening import log_path, open_log
+    from livesteer.log.home import log_path
+    from livesteer.log.opening import open_log
     from livesteer.log.records import Refusal
     from livesteer.log.rules import Forgotten, Refused, Submission
     from livesteer.log.script import read_script
@@ -22,7 +23,7 @@ _HOMES = {
     "Submission": "rules",
     "export": "exporting",
     "export_run": "exporting",
-    "log_path": "opening",
+    "log_path": "home",
     "open_log": "opening",
     "read_script": "script",
 }

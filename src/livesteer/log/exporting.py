@@ -15,11 +15,11 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from livesteer.log import chain, marks
+from livesteer.log import chain, home, marks
 from livesteer.log.command_log import CommandLog
 from livesteer.log.export_target import Target
 from livesteer.log.marks import marks_in
-from livesteer.log.opening import etcd_name, etcd_store, log_path, with_credentials_in
+from livesteer.log.opening import etcd_name, etcd_store, with_credentials_in
 from livesteer.log.records import decode_record, first_link, tag_of
 from livesteer.log.restoring import seed_path
 from livesteer.log.settings import note_lack, pack_settings
@@ -27,7 +27,7 @@ from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted
 from livesteer.log.state import BLOB_KEY, State
 from livesteer.log.store import Store
-from livesteer.model.cluster import Cluster, Layout, load_cluster
+from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.entries import ALARM, RECORD, TRACK, Blob
 from livesteer.model.errors import Unavailable, UsageError
 from livesteer.wire import blobs, codec, link, packed, secure, tree
@@ -62,20 +62,19 @@ async def export_run(
     running gateway, the file is written without it, and UsageError says so. It does the same if the run may have acked
     commands that the log here lacks. If a gateway says that it has, nothing is written.
 
-    A file from an unused copy of the folder doesn't count as whole, unless `data` is the copy's own `runs`. With
-    `doubts_copy`, UsageError says if the original has gone on.
+    A file from a copy of the log doesn't count as whole, unless `data` is the copy's own `runs`. With `doubts_copy`,
+    UsageError says if the log's home has gone on, or can't be read.
     """
     cluster = with_credentials_in(Path(folder), load_cluster(folder))
-    await _ask_stations(cluster)
     heeded = marks_in(Path(folder), cluster)
     homes = [Path(it) / cluster.run_id for it in (data, Path(folder) / "runs") if it]
-    folders = [found for home in homes for found in sorted(home.glob(f"*/{blobs.FOLDER}"))]
+    folders = [found for it in homes for found in sorted(it.glob(f"*/{blobs.FOLDER}"))]
     async with AsyncExitStack() as stack:
         try:
             if cluster.log.endpoints:
                 source = await _open_etcd(stack, cluster, Path(folder), data, Path(path).absolute().parent)
             else:
-                source = await _open_file(stack, _find_log(cluster, folder, data), cluster, heeded)
+                source = await _open_file(stack, _find_log(cluster, folder, data), cluster, Path(folder))
             store = source.store
             if cluster.restore and not await store.record_at(cluster.restore.position):
                 raise Unavailable("the log has yet to be started from its backup")
@@ -87,34 +86,12 @@ async def export_run(
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
         is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
-        is_unvouched = source.acked is None and not is_wanted
-        if is_unvouched and marks.read_marks(heeded) and marks.is_unused_copy(Path(folder), cluster):
-            source = source._replace(has_ended=False)  # It may be an archive, so the restore must account for the rest.
-            original = original_of(Path(folder), cluster) if doubts_copy else None
-            if original and _progress_in(original) != _progress_in(Path(folder)):
-                source = source._replace(
-                    doubt=f"{folder} is a copy of {original}, where the run has gone on. Back up there, or if you want "
-                    f"this older state, add --data {Path(folder) / 'runs'}"
-                )
+        if source.acked is None and not is_wanted:
+            source = _held_against_home(source, Path(folder), cluster, doubts_copy)
+            homes[:0] = source.at_home
         past = add_past and partial(add_past, cluster, homes)
         await _copy(source, cluster.origin, Path(path), folders, cluster, arrays, past, Path(folder))
     return source.is_served
-
-
-def original_of(copy: Path, cluster: Cluster) -> Path | None:
-    """The folder in which this copy's marks were written, if that can be read from here and still holds the run."""
-    for folder in sorted({it.data_root.parent for it in marks.read_marks(marks_in(copy, cluster)).values()}):
-        with suppress(UsageError):
-            if (theirs := load_cluster(folder)).run_id != cluster.run_id or folder.samefile(copy):
-                continue
-            if theirs.home in (0, folder.stat().st_ino) or not marks.is_unused_copy(folder, theirs):
-                return folder  # Its files may have been put back in place, and so look like copies.
-    return None
-
-
-def _progress_in(folder: Path) -> tuple[Layout, int]:
-    found = marks.read_marks(marks_in(folder, cluster := load_cluster(folder))).values()
-    return cluster.layout, max([it.position for it in found], default=0)
 
 
 class _Source(NamedTuple):
@@ -123,25 +100,25 @@ class _Source(NamedTuple):
     doubt: str = ""  # It says why the store may lack some, if no gateway could tell.
     has_ended: bool = False  # Every gateway's host has answered that it isn't there.
     is_served: bool = False  # It is a running etcd, and so no copy.
+    at_home: Sequence[Path] = ()  # The run's data at the log's home, if the store is a copy that is level with it.
 
 
-async def _ask_stations(cluster: Cluster) -> None:
-    """Adopts what they know of a lone gateway's replacement, which may have been made in a copy of the folder."""
+def _held_against_home(source: _Source, folder: Path, cluster: Cluster, doubts_copy: bool) -> _Source:
+    """A copy may be an archive, so a restore must account for the rest."""
+    log = None if cluster.log.endpoints or not isinstance(source.store, SqliteStore) else source.store.path
+    if not ((log or marks.read_marks(marks_in(folder, cluster))) and home.is_copy(folder, cluster, log)):
+        return source
+    found = home.find(log, folder, cluster) if log and doubts_copy else None
+    if found and found.state in (home.Is.BEHIND, home.Is.UNKNOWN):
+        is_own = found.way[0].path.is_relative_to(folder.resolve())
+        cure = f". To back up this copy as it is, add --data {folder / 'runs'}" if is_own else ""
+        source = source._replace(doubt=found.why_not_home + cure)
+    if found and found.state is home.Is.LEVEL:
+        source = source._replace(at_home=[found.way[-1].path.parent.parent])
+    return source._replace(has_ended=False)
 
-    def ask(address: str) -> object:
-        with suppress(OSError):
-            told = [tree.Call(), tree.Moved(cluster.topology)]
-            return link.exchange(address, told, decoder, _GATEWAYS_S, secure.tree_keys(cluster))
-        return None
 
-    decoder = codec.decoder(tree.Moved | tree.Beat)
-    stations = cluster.all_stations if cluster.layout.id and len(cluster.gateways) == 1 else []
-    for answer in await asyncio.gather(*(asyncio.to_thread(ask, it) for it in stations)):
-        if isinstance(answer, tree.Moved):
-            cluster.adopt(answer.topology)
-
-
-async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | None, str, bool]:
+async def ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | None, str, bool]:
     """`acked`, `doubt` and `has_ended`. Only the commands beyond the marks are fetched."""
     doubts: list[str] = []
     absent: list[str] = []
@@ -169,18 +146,18 @@ async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | Non
     return acked, min(doubts, default=""), len(absent) == len(answers)
 
 
-async def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded: list[Path]) -> _Source:
-    check_not_parted(log, heeded)
-    acked, doubt, has_ended = await _ask_gateways(cluster, [*heeded, beside := marks.mark_beside(log.resolve())])
+async def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, folder: Path) -> _Source:
+    check_not_parted(log, heeded := marks_in(folder, cluster))
+    if not marks.mark_beside(log.resolve()).exists():  # A file that no gateway has written may only point to the home.
+        found = home.find(log, folder, cluster)
+        if found.home and found.way[0].stored and found.state is not home.Is.HOME:
+            raise UsageError(f"the log's home is {found.home.data.path}; do this in that folder, on its machine")
+    acked, doubt, has_ended = await ask_gateways(cluster, [*heeded, marks.mark_beside(log.resolve())])
     store = SqliteStore(log, cluster.origin, read_only=True, marks=heeded)
     stack.push_async_callback(store.close)
-    if acked is not None or not marks.is_left_behind(cluster, 0, beside):
-        return _Source(store, acked, doubt, has_ended)
-    doubt = (
-        f"the run's gateway has moved to {cluster.gateways[0].tree} since {log} was written, and doesn't answer. If it "
-        "has run with its own copy of the folder, or its own --data, back up there. If not, start it once here"
-    )
-    return _Source(store, doubt=doubt)
+    if acked is None and home.has_moved(log, cluster):
+        return _Source(store, doubt=home.why_moved(log, cluster))
+    return _Source(store, acked, doubt, has_ended)
 
 
 async def _open_etcd(
@@ -189,7 +166,7 @@ async def _open_etcd(
     """The running log, or else the furthest of its members' disks."""
     from livesteer.log import stopped
 
-    acked, doubt, has_ended = await _ask_gateways(cluster, marks_in(folder, cluster))
+    acked, doubt, has_ended = await ask_gateways(cluster, marks_in(folder, cluster))
     store = etcd_store(cluster, 0)
     stack.push_async_callback(store.close)
     try:
@@ -212,7 +189,7 @@ async def _open_etcd(
 
 def _find_log(cluster: Cluster, folder: str | Path, data: str | Path | None) -> Path:
     """The gateway's own place comes first, since a search may find old copies, and doesn't follow links."""
-    own = log_path(cluster, Path(data or Path(folder) / "runs") / cluster.run_id / "gateway0")
+    own = home.log_path(cluster, Path(data or Path(folder) / "runs") / cluster.run_id / "gateway0")
     if own.exists():
         return own
     name = glob.escape(own.name)

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from livesteer.log import chain, marks, restoring
+from livesteer.log import chain, home, marks, restoring
 from livesteer.log.command_log import CommandLog
 from livesteer.log.fence import Fence
 from livesteer.log.marker import Marker
@@ -35,10 +35,6 @@ _WAIT_S, _FIRST_WAIT_S = 2.0, 8.0
 logger = logging.getLogger(__name__)
 
 
-def log_path(cluster: Cluster, folder: str | Path) -> Path:
-    return Path(folder) / f"log-{cluster.log_id}.sqlite"
-
-
 def with_credentials_in(folder: Path, cluster: Cluster) -> Cluster:
     """cluster.json names etcd's credentials relative to the run's folder, which may be anywhere on this machine."""
     names = {key: getattr(cluster.log, key) for key in ETCD_FILES}
@@ -59,7 +55,7 @@ def etcd_name(cluster: Cluster) -> str:
 
 async def open_for_gateway(cluster: Cluster, run_folder: Path, data: Path, index: int) -> CommandLog:
     """A damaged log is left as it is. Its gateway still answers queries, and tells everybody else why it can't."""
-    for path in (log_path(cluster, data), restoring.seed_path(run_folder, cluster)):
+    for path in (home.log_path(cluster, data), restoring.seed_path(run_folder, cluster)):
         _unpack_arrays(path, data / blobs.FOLDER)
     try:
         fence = Fence(run_folder, cluster) if cluster.layout.id else None
@@ -109,12 +105,14 @@ async def open_log(
     if etcd:
         store, place = etcd, etcd_name(cluster)
     else:
-        path = log_path(cluster, folder).absolute()
+        path = home.log_path(cluster, folder).absolute()
         if cluster.restore and not (path.exists() or marks.read_marks([marks.mark_beside(path), *heeded])):
             restoring.plant_file(run_folder or Path(folder), cluster, path)
         store, place = SqliteStore(path, cluster.origin, marks=heeded), str(path)
         kept.insert(0, marks.mark_beside(path.resolve()))
     try:
+        if run_folder and isinstance(store, SqliteStore):
+            await home.take_over(store, run_folder, cluster)
         log = await _open_when_there(store, cluster, gateway_index, heeded, waits, vet)
     except BaseException:
         await store.close()

@@ -19,7 +19,15 @@ import google_crc32c
 from livesteer.log.disk import sync_folder
 from livesteer.log.fingerprint import Fingerprint
 from livesteer.log.records import Damaged, decode_record, first_link, tag_of
-from livesteer.log.sqlite_files import Ownership, check_marks, check_not_parted, marks_of, reading
+from livesteer.log.sqlite_files import (
+    Ownership,
+    check_marks,
+    check_not_parted,
+    home_in,
+    last_record_in,
+    marks_of,
+    reading,
+)
 from livesteer.log.store import READ_RECORDS_MAX, Store, page
 from livesteer.log.thread import DiskThread
 from livesteer.model.errors import Unavailable
@@ -99,6 +107,13 @@ class SqliteStore(Store):
     async def save_snapshot(self, position: int, snapshot: bytes) -> None:
         await self._run(self._replace_snapshot, position, snapshot)
 
+    async def set_home(self, home: bytes, was: bytes, last: tuple[int, bytes | None]) -> None:
+        """Raises Damaged unless the file still has that home and that last record. See home.py."""
+        await self._run(self._set_home, home, was, last)
+
+    async def aclose(self) -> None:
+        await self.close()
+
     async def close(self) -> None:
         if self._thread.end.alive:
             await self._thread.run(self._finish)
@@ -175,8 +190,8 @@ class SqliteStore(Store):
 
     def _append(self, database: sqlite3.Connection, position: int, records: list[bytes], link: bytes) -> list[bytes]:
         if self._next != (position, link):
-            last, record = database.execute("SELECT max(position), record FROM records").fetchone()
-            if (last or 0) != position - 1 or (record and tag_of(record) != link):
+            last, record = last_record_in(database)
+            if last != position - 1 or (record and tag_of(record) != link):
                 return _read(database, position, READ_RECORDS_MAX)
         if len(records) == 1:  # a lone statement is its own transaction
             with self._writing(database):
@@ -193,6 +208,14 @@ class SqliteStore(Store):
             database.execute("BEGIN IMMEDIATE")
             database.execute("DELETE FROM snapshots")
             database.execute("INSERT INTO snapshots VALUES (?, ?)", (position, snapshot))
+
+    def _set_home(self, database: sqlite3.Connection, home: bytes, was: bytes, last: tuple[int, bytes | None]) -> None:
+        if (home_in(database), last_record_in(database)) != (was, last):
+            raise Damaged(f"another gateway wrote to {self.path} while its home was being changed; start again")
+        with self._writing(database), database:
+            database.execute("BEGIN IMMEDIATE")
+            database.execute("CREATE TABLE IF NOT EXISTS home (id INTEGER PRIMARY KEY, home BLOB NOT NULL)")
+            database.execute("REPLACE INTO home VALUES (1, ?)", (home,))
 
     @contextmanager
     def _writing(self, database: sqlite3.Connection) -> Iterator[None]:

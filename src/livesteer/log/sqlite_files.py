@@ -78,6 +78,18 @@ def record_in(database: sqlite3.Connection, position: int) -> bytes | None:
     return found
 
 
+def last_record_in(database: sqlite3.Connection) -> tuple[int, bytes | None]:
+    """Its position, and the record."""
+    position, record = database.execute("SELECT max(position), record FROM records").fetchone()
+    return position or 0, record
+
+
+def home_in(database: sqlite3.Connection) -> bytes:
+    """Empty in a backup, and in a log of formats 1 to 5."""
+    has_table = database.execute("SELECT 1 FROM sqlite_master WHERE name = 'home'").fetchone()
+    return bytes(database.execute("SELECT home FROM home").fetchone()[0]) if has_table else b""
+
+
 def check_marks(database: sqlite3.Connection, path: Path, expected: dict[Path, marks.Mark]) -> None:
     unmet = {at: it for at, it in expected.items() if not it.is_of(record_in(database, it.position))}
     if unmet:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue
-from livesteer.model.cluster import Cluster, Topology
+from livesteer.model.cluster import Cluster
 from livesteer.model.release import OURS
 from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
@@ -32,8 +32,7 @@ class Station:
         self._cluster = cluster
         self._index = index
         self._listen = listen
-        self._children = Children(cluster, self, self._answer_caller, self._orphaned, self._above_s)
-        self._served: Topology | None = None  # as it was when a gateway last linked, or said that it was starting
+        self._children = Children(cluster, self, partial(topology.answer, cluster), self._orphaned, self._above_s)
         self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
         self._roster = tree.Roster(0, 0, [], Catalogue())
@@ -59,16 +58,6 @@ class Station:
             for number, place in enumerate(cluster.gateways)
         ]
         cluster.followers.append(self._follow_gateways)
-
-    def _answer_caller(self, caller: Link, request: Any) -> None:
-        """By a Move that `prepares`, a lone gateway says that it starts. Any other asks which one did so last."""
-        if not isinstance(request, tree.Move):
-            return topology.answer(self._cluster, caller, request)
-        if request.prepares:
-            self._cluster.adopt(request.topology)
-            self._served = self._cluster.topology
-        caller.send(tree.Moved(self._served) if self._served else tree.Denied("it has served no gateway", final=False))
-        caller.close(flush=True)
 
     def _follow_gateways(self) -> None:
         for uplink, place in zip(self._uplinks, self._cluster.gateways, strict=True):
@@ -135,7 +124,6 @@ class Station:
         return tree.Timings(stamp, cell=cell)
 
     def _opened(self, link: Link) -> None:
-        self._served = self._cluster.topology
         self._feed.add_source(link)
         link.send(self._roster)
         link.send(tree.Report(self._roster.attempt, self._summaries(0, self._reported), self._children.vitals()))

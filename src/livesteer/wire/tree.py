@@ -359,7 +359,7 @@ class Moved(Message):
 
 
 class Move(Message):
-    """Asks a gateway to log a topology. Answered by Moved, with the one that stands. For a station, see there."""
+    """Asks a gateway to log a topology. Answered by Moved, with the one that stands."""
 
     topology: Topology
     prepares: bool = False  # If True, it only gives its arrays and records to the other gateways that are to stay.

@@ -1,0 +1,312 @@
+"""A lone gateway's log has one home, and a table in the log's file says where that is.
+
+1. A gateway writes only to the home. A gateway in a copy first takes the home over.
+2. To take it over, the copy must hold the home's last record. The new home is written into the old file first, under
+   that file's owner lock, so a gateway that still has the old file acks nothing more. The old file is then a copy.
+3. `replace` and `init --resume` name the next gateway's host in the home. That gateway may take the log over even if
+   it can't reach the home. Until it has, nobody knows where it runs, so no file counts as the home.
+4. In every other case in which the home can't be reached, a person must say `livesteer adopt`.
+
+A log of formats 1 to 5 names no home. Its mark says where it was last written, and that place is heeded if it can be
+read. A log that nobody has written yet belongs to the folder that `init` wrote. journal/one-home.md gives the reasons.
+"""
+
+from __future__ import annotations
+
+import os
+import socket
+import sqlite3
+from contextlib import aclosing, suppress
+from enum import Enum, auto
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from livesteer.log import marks
+from livesteer.log.records import Damaged
+from livesteer.log.restoring import plant_file
+from livesteer.log.sqlite import SqliteStore
+from livesteer.log.sqlite_files import disown, home_in, last_record_in, reading, record_in
+from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.errors import SteeringError, Unavailable, UsageError
+
+
+class Place(Struct, frozen=True):
+    """A folder. Its path is what names it. The inode only tells apart two machines' own folders at one path."""
+
+    paths: tuple[bytes, ...]  # The later ones are this same folder's under other mounts, or before it was renamed.
+    machine: str = ""
+    inode: int = 0
+
+    @classmethod
+    def of(cls, folder: Path, before: Place | None = None) -> Place:
+        inode, path = folder.stat().st_ino, os.fsencode(folder.resolve())
+        others = before.paths if before and before.inode == inode else ()
+        return cls(tuple(dict.fromkeys([path, *others])), socket.gethostname(), inode)
+
+    @property
+    def path(self) -> Path:
+        return Path(os.fsdecode(self.paths[0]))
+
+    def is_at(self, folder: Path) -> bool:
+        has_inode = folder.stat().st_ino == self.inode
+        if os.path.exists(self.path):
+            return self.path.samefile(folder) and (has_inode or self.machine in ("", socket.gethostname()))
+        return has_inode and os.fsencode(folder.resolve()) in self.paths
+
+
+class Home(Struct, frozen=True):
+    data: Place  # holds the log's file
+    folder: Place  # the run's folder, whose marks follow the log
+    heir: int = 0  # the `marks.host_code` of the host that the log has been handed to, until its gateway starts
+
+
+class Is(Enum):
+    """What a log's file is."""
+
+    HOME = auto()
+    LEVEL = auto()  # a copy that holds all that the home does
+    BEHIND = auto()  # a copy that the run has gone on without
+    UNKNOWN = auto()  # a file whose home can't be reached
+
+
+class _File(NamedTuple):
+    path: Path
+    stored: bytes  # its home, as the table has it
+    last: tuple[int, bytes | None]  # its newest record, after that one's position
+    home: Home | None
+
+
+class Found(NamedTuple):
+    """The way from a log's file to its home. Each file names the next."""
+
+    state: Is
+    way: list[_File]
+
+    @property
+    def home(self) -> Home | None:
+        return next((it.home for it in reversed(self.way) if it.home), None)
+
+    @property
+    def why_not_home(self) -> str:
+        assert self.home
+        log, there = self.way[0].path, self.home.folder.path
+        if self.state is Is.UNKNOWN:
+            return (
+                f"the command log's home is {self.home.data.path} on {self.home.data.machine}, which can't be read "
+                f"from here, so {log} may be an old copy. If the run has gone on there, go on from there. If this is "
+                "the newest copy, or the same folder under another path, run `livesteer adopt`, and start again"
+            )
+        return (
+            f"the run has gone on in {there}, and {log} is an old copy of its log. Go on there, or copy it again. To "
+            "give up all that it has gained, move that folder and its --data away, and run `livesteer adopt` here"
+        )
+
+
+def log_path(cluster: Cluster, folder: str | Path) -> Path:
+    return Path(folder) / f"log-{cluster.log_id}.sqlite"
+
+
+def log_of(folder: Path, cluster: Cluster, data: Path | None = None) -> Path:
+    """Where the lone gateway of this folder keeps its log: under `data`, in the folder, or where the marks say."""
+    own = log_path(cluster, (data or folder / "runs") / cluster.run_id / "gateway0")
+    marked = [Path(os.fsdecode(it.place)) for it in marks.read_marks(marks.marks_in(folder, cluster)).values()]
+    return marked[0] if marked and not (data or own.exists()) else own
+
+
+def find(log: Path, folder: Path, cluster: Cluster) -> Found:
+    """It changes nothing. A damaged file passes for the home, so that whoever opens it names the damage."""
+    if not ((own := _read(log := log.resolve())) and log.parent.exists()):
+        return Found(Is.HOME, [])
+    way = [own if own.home else own._replace(home=_first_home(folder, cluster))]
+    state = Is.HOME
+    while (home := way[-1].home) and not home.data.is_at(log.parent):
+        if len(way) > 1 and way[-1].path.exists() and home.data.is_at(way[-1].path.parent):
+            state = Is.LEVEL
+            break
+        path = log_path(cluster, home.data.path).resolve()
+        is_unused = not (own.home or way[1:] or marks.read_marks(marks.marks_in(home.folder.path, cluster)))
+        other = _read(path) if path.exists() or is_unused else None
+        if not other or path in [it.path for it in way]:
+            # Only format 6 can refuse this, and only if the folder's own marks don't vouch for a --data that has moved.
+            is_vouched = home.folder.is_at(folder) and marks.read_marks(marks.marks_in(folder, cluster))
+            state = Is.HOME if is_vouched or not way[-1].stored else Is.UNKNOWN
+            break
+        way.append(other)
+        state = Is.HOME if other.home else Is.LEVEL
+    found = Found(state, way)
+    if any(not _holds(own, it) for it in way[1:]) or _has_newer_layout(found, folder, cluster):
+        return found._replace(state=Is.BEHIND)
+    return found
+
+
+def _read(log: Path) -> _File | None:
+    """None if it can't be read. A log that doesn't exist yet is empty."""
+    with suppress(SteeringError, OSError, sqlite3.Error, msgspec.DecodeError):
+        found = marks.read_marks([marks.mark_beside(log)]).values()
+        if not (log.exists() or found):
+            return _File(log, b"", (0, None), None)
+        with reading(log) as database:
+            stored, last = home_in(database), last_record_in(database)
+        if stored:
+            return _File(log, stored, last, msgspec.msgpack.decode(stored, type=Home))
+        homes = [_implied(Path(os.fsdecode(it.place)), it.data_root.parent) for it in found]
+        return _File(log, b"", last, next(iter(homes), None))
+    return None
+
+
+def _implied(log: Path, folder: Path) -> Home:
+    return Home(Place((os.fsencode(log.parent),)), Place((os.fsencode(folder),)))
+
+
+def _first_home(folder: Path, cluster: Cluster) -> Home | None:
+    """For a log that nobody has written, since the folder may have been copied before the run began."""
+    first = Path(cluster.written_in)
+    with suppress(UsageError, OSError):
+        if cluster.written_in and load_cluster(first).run_id == cluster.run_id:
+            log, is_marked = log_of(first, cluster), marks.read_marks(marks.marks_in(first, cluster))
+            if not first.samefile(folder) or (log.exists() and not is_marked):  # Its own marks guard a folder.
+                return _implied(log, first)
+    return None
+
+
+def _holds(own: _File, other: _File) -> bool:
+    position, record = other.last
+    if not position or position >= own.last[0]:
+        return not position or other.last == own.last
+    with reading(own.path) as database:
+        return record_in(database, position) == record
+
+
+def _has_newer_layout(found: Found, folder: Path, cluster: Cluster) -> bool:
+    """Whether the home's folder has had a restore, a move or a replacement that this copy lacks."""
+    with suppress(UsageError, OSError):
+        if found.state is Is.LEVEL and found.home and not found.home.folder.path.samefile(folder):
+            theirs = load_cluster(found.home.folder.path)
+            ours, newest = [(it.layout.generation, it.layout.version) for it in (cluster, theirs)]
+            return theirs.run_id == cluster.run_id and newest > ours
+    return False
+
+
+def is_copy(folder: Path, cluster: Cluster, log: Path | None = None) -> bool:
+    """Whether the run may have gone on without this folder's files. Only the marks can say if no log names a home."""
+    if not cluster.log.endpoints:
+        found = find(log or log_of(folder, cluster), folder, cluster)
+        if found.home and any(it.stored for it in found.way):
+            return found.state is not Is.HOME or not (log or found.home.folder.is_at(folder))
+    return marks.is_unused_copy(folder, cluster)
+
+
+def folder_of_home(folder: Path, cluster: Cluster) -> Path | None:
+    """The folder in which the run last went on, if that is another one, can be read, and still holds the run."""
+    home = None if cluster.log.endpoints else find(log_of(folder, cluster), folder, cluster).home
+    marked = {it.data_root.parent for it in marks.read_marks(marks.marks_in(folder, cluster)).values()}
+    for other in [home.folder.path] if home else sorted(marked):
+        with suppress(UsageError):
+            if load_cluster(other).run_id == cluster.run_id and not other.samefile(folder):
+                return other
+    return None
+
+
+def has_moved(log: Path, cluster: Cluster) -> bool:
+    """Whether the gateway has been given another host since the log was last written here."""
+    return marks.is_left_behind(cluster, 0, marks.mark_beside(log.resolve()))
+
+
+def why_moved(log: Path, cluster: Cluster) -> str:
+    return (
+        f"the gateway at {cluster.gateways[0].tree} has never used {log}. If it has run with its own copy of the "
+        "folder, or its own --data, go on from there. If it never ran, or its copy is lost, run `livesteer adopt`"
+    )
+
+
+def check_is_newest(folder: Path, cluster: Cluster, moves: bool = True, data: Path | None = None) -> None:
+    """For a tool that goes on with this folder's log, and perhaps `moves` its gateway to another host."""
+    if cluster.log.endpoints:
+        return
+    found = find(log := log_of(folder, cluster, data), folder, cluster)
+    if found.state in (Is.BEHIND, Is.UNKNOWN) and not _is_promised(found, cluster):
+        raise UsageError(found.why_not_home)
+    witness = marks.mark_beside(log.resolve()) if log.exists() else marks.mark_in(folder, cluster.log_id, 0)
+    names_host = any(it.host for it in marks.read_marks([witness]).values())
+    if moves and names_host and marks.is_left_behind(cluster, 0, witness):
+        raise UsageError(why_moved(log, cluster))
+
+
+def _is_promised(found: Found, cluster: Cluster) -> bool:
+    """Whether this is a copy of a home that was handed to the gateway's host. A renamed home may have such a copy."""
+    if (
+        found.state is not Is.UNKNOWN
+        or not found.home
+        or found.home.data.inode == found.way[0].path.parent.stat().st_ino
+    ):
+        return False
+    return all(it.home and it.home.heir and it.home.heir == marks.host_code(cluster, 0) for it in found.way)
+
+
+async def take_over(store: SqliteStore, folder: Path, cluster: Cluster, heir: int = 0, adopts: bool = False) -> None:
+    """Makes the store's file the home, or raises Damaged. Call it before any other use of the store.
+
+    If a person `adopts` the file, its home need not be within reach.
+    """
+    found = find(store.path, folder, cluster)
+    if found.state is Is.BEHIND or (found.state is Is.UNKNOWN and not (adopts or _is_promised(found, cluster))):
+        raise Damaged(found.why_not_home)
+    if not found.way:
+        return
+    own, old = found.way[0], found.way[-1]
+    data = Place.of(own.path.parent, own.home.data if own.home else None)
+    stored = msgspec.msgpack.encode(Home(data, Place.of(folder, own.home.folder if own.home else None), heir))
+    if found.state is Is.LEVEL:
+        try:
+            await _hand_over(old, found, stored, cluster)
+        except (SteeringError, OSError) as error:
+            if not adopts:
+                raise Damaged(
+                    f"cannot take the command log over from its home, {old.path}: {error}. If nothing will use that "
+                    "again, run `livesteer adopt`, and start again"
+                ) from None
+    try:
+        if stored != own.stored:
+            await store.set_home(stored, own.stored, own.last)
+    except Unavailable as error:  # On a full disk, the home must still open for reading.
+        if isinstance(error, Damaged) or found.state is not Is.HOME or heir:
+            raise
+
+
+async def _hand_over(old: _File, found: Found, stored: bytes, cluster: Cluster) -> None:
+    assert found.home
+    if not old.path.exists():
+        for parent in reversed(old.path.parents[:3]):
+            parent.mkdir(0o700, exist_ok=True)
+        if cluster.restore:
+            plant_file(found.home.folder.path, cluster, old.path)
+            old = _read(old.path) or old
+    disown(old.path.parent)
+    async with aclosing(SqliteStore(old.path, cluster.origin)) as store:
+        await store.set_home(stored, old.stored, old.last)
+
+
+async def hand_on(folder: Path, cluster: Cluster, heir: int) -> None:
+    """Takes this folder's log from its gateway, for the one on the host with that code.
+
+    If that can't be written, nothing is lost: a successor that can't reach the home then asks for `livesteer adopt`.
+    """
+    log = log_of(folder, cluster)
+    if not cluster.log.endpoints and log.exists() and find(log, folder, cluster).state in (Is.HOME, Is.LEVEL):
+        disown(log.parent)
+        with suppress(Unavailable):
+            async with aclosing(SqliteStore(log, cluster.origin, marks=marks.marks_in(folder, cluster))) as store:
+                await take_over(store, folder, cluster, heir)
+
+
+async def adopt(log: Path, folder: Path, cluster: Cluster) -> None:
+    """Makes this file the home, on a person's word that no gateway has gone on without it."""
+    paths = marks.marks_in(folder, cluster)
+    disown(log.parent)
+    async with aclosing(SqliteStore(log, cluster.origin, marks=paths)) as store:
+        await take_over(store, folder, cluster, adopts=True)
+        await store.record_at(1)  # This raises if the log is damaged, or lacks what the folder's marks show.
+    marks.name_host([marks.mark_beside(log.resolve()), *paths], marks.host_code(cluster, 0))
