@@ -189,9 +189,13 @@ def honest_deaths(trial: Trial) -> Iterator[str]:
             yield f"{describe(read)} was told of a rank's death while all were alive"
 
 
-def _is_after_an_end(trial: Trial, read: Read) -> bool:
-    """Whether an attempt had taken its last step, and the run had not been seen to be well since."""
-    stops = [it.stopped for it in trial.attempts if it.finished < read.done]
+def _names_a_missing_last(trial: Trial, read: Read) -> bool:
+    """Whether it was refused as the manual says of a solver that breaks its contract by passing no `last`.
+
+    The error must name the step at which an attempt had really ended, and the cure. The run was not well again yet.
+    """
+    told = "the run has ended at step {} without keeping it, which takes apply(last=True)"
+    stops = [it.stopped for it in trial.attempts if it.finished < read.done and told.format(it.steps) in read.error]
     return any(not any(stop + TOLD_S < at < read.sent for at in trial.well_at) for stop in stops)
 
 
@@ -200,7 +204,7 @@ def honest_gaps(trial: Trial) -> Iterator[str]:
     for read in trial.reads:
         if read.status == "bad_request" and _has_excuse(read.error) and read.questions:
             continue
-        if read.status == "ended" and not trial.names_last and _is_after_an_end(trial, read):
+        if read.status == "ended" and not trial.names_last and _names_a_missing_last(trial, read):
             continue
         if read.status not in _HONEST:
             yield f"{describe(read)} is valid, yet got {read.status}: {read.error}"

@@ -64,6 +64,20 @@ def test_a_solver_that_never_passes_last_resumes_from_after_closing(unnamed):
     assert len(unnamed.attempts) == 4
 
 
+@pytest.mark.parametrize("harm", [(" at step ", " at step 1"), ("last=True", "")])
+def test_a_refusal_after_its_last_step_must_name_that_step_and_the_cure(unnamed, harm):
+    trial = copy.deepcopy(unnamed)
+    read = next(it for it in trial.reads if it.status == "ended")
+    read.error = read.error.replace(*harm)
+    assert len(list(checks.honest_gaps(trial))) == 1
+
+
+def test_a_solver_that_passes_last_needs_no_excuse_after_its_last_step(tmp_path):
+    trial = play(tmp_path, partial(scenarios.closings, rounds=3), 3)
+    assert trial.names_last and {it.finished for it in trial.attempts} == {math.inf}
+    assert any(it.status == "ok" and it.step == trial.attempts[it.attempt - 1].steps for it in trial.reads)
+
+
 @unmet("bug 1523: no frame has the commands of close()")
 def test_its_replies_need_no_excuse_after_its_last_step(unnamed):
     attempts = [msgspec.structs.replace(it, finished=math.inf) for it in unnamed.attempts]

@@ -13,7 +13,7 @@ from livesteer.gateway import track_copies
 from livesteer.tracks import shares
 from tests.past.ponds import end, reach
 from tests.past.test_keeping import collect
-from tests.simulator.test_tracks import Sea, begin, check, read
+from tests.simulator.test_tracks import MeetingSea, Sea, begin, check, read
 from tests.simulator.world import Shape, World
 
 EXTREMES = "peak", "low", "arrival", "fine"
@@ -68,9 +68,12 @@ def test_small_shares_are_kept_for_a_solver_that_saves_at_every_step(monkeypatch
     assert shares.read(places[0] / "0") == b"share"
 
 
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 756: a later copy of a sum can't be taken back")
-def test_a_duration_survives_a_resume_from_an_old_checkpoint():
-    with World(Shape(toy=Sea)) as world:
+DROPPED = pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 756: only so many checkpoints' files are kept")
+
+
+@pytest.mark.parametrize("toy", [MeetingSea, pytest.param(Sea, marks=DROPPED)])
+def test_a_duration_survives_a_resume_from_an_old_checkpoint(toy):
+    with World(Shape(toy=toy)) as world:
         user = begin(world, ["wet"])
         world.run(3)
         end(world)

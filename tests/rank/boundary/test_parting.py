@@ -1,5 +1,6 @@
 """A job in which only some ranks pass `last`, or take a checkpoint that all must, ends, and says why."""
 
+import os
 import subprocess
 import sys
 
@@ -10,9 +11,10 @@ from tests.examples.support import simulation
 from tests.support import wait_until
 
 
-def run(tmp_path, *program):
+def run(tmp_path, *program, **environment):
     command = [sys.executable, "-m", "livesteer", "run", "--ranks", "2", "--dir", tmp_path / "run", "--"]
-    return subprocess.run(command + simulation(*program), capture_output=True, text=True, timeout=120)
+    environment = os.environ | environment
+    return subprocess.run(command + simulation(*program), capture_output=True, text=True, timeout=120, env=environment)
 
 
 @pytest.mark.parametrize(
@@ -27,6 +29,11 @@ def test_the_job_ends_with_the_cure(tmp_path, others_last_step, patience_s, told
 @pytest.mark.parametrize("solver", ["agrees", "drifts"])
 def test_a_lone_checkpoint_that_is_said_to_be_taken_together_ends_the_job_with_the_cure(tmp_path, solver):
     ended = run(tmp_path, "saving_alone", solver, 20, "together")
+    assert ended.returncode and "or leave out together" in ended.stderr and "saved" not in ended.stdout
+
+
+def test_a_checked_run_ends_with_the_cure_even_if_its_other_ranks_wait_in_an_exchange(tmp_path):
+    ended = run(tmp_path, "saving_alone", "exchanges", 20, "together", LIVESTEER_CHECK="1")
     assert ended.returncode and "or leave out together" in ended.stderr and "saved" not in ended.stdout
 
 

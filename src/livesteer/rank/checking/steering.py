@@ -11,6 +11,7 @@ import numpy as np
 
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import ObjectSpec
+from livesteer.rank.boundary import parting
 from livesteer.rank.checking import objects
 from livesteer.rank.checking.commands import Handlers, Traces
 from livesteer.rank.checking.findings import Contract, Findings, calmly
@@ -124,7 +125,9 @@ class CheckedSteering(Steering):
 
     def checkpoint(self, *, together: bool = False) -> bytes:
         if together and self._is_checking() and not (self._commands.is_last or self._commands.applying):
-            self._findings.meet("checkpoint(together=True)")
+            # The others may be waiting in the solver's own exchange, so a checked run doesn't wait for them for ever.
+            with parting.watched(parting.SAVING, others_went_on=lambda: True):
+                self._findings.meet("checkpoint(together=True)")
         return super().checkpoint(together=together)
 
     def _end(self) -> None:
