@@ -1,7 +1,15 @@
 """A compiled solver uses the Python that it was built with, whatever a site's modules have put in its environment."""
 
+import os
+import shlex
+import shutil
+import sys
+import sysconfig
+from pathlib import Path
+
 import pytest
 
+import livesteer
 from tests.embed.support import config, run
 
 SOLVER = """
@@ -57,3 +65,16 @@ def test_packages_that_were_on_the_path_at_the_build_stay_first(tmp_path, build,
         patch.setenv("PYTHONPATH", package(tmp_path / "module", "pytest", VIEW))
         build()
     assert run("./solver", "pytest:Own", cwd=tmp_path) == "own 2.5"
+
+
+def test_a_missing_environment_is_named_at_the_start_and_the_path_can_stand_in_for_it(tmp_path):
+    run(sys.executable, "-m", "venv", "--without-pip", "gone", cwd=tmp_path)
+    packages = os.pathsep.join([sysconfig.get_path("purelib"), str(Path(livesteer.__file__).parents[1])])
+    (next(tmp_path.glob("gone/lib/*/site-packages")) / "ours.pth").write_text(packages.replace(os.pathsep, "\n"))
+    (tmp_path / "solver.c").write_text(SOLVER)
+    flags = run("gone/bin/python", "-m", "livesteer", "config", cwd=tmp_path)
+    run("cc", "solver.c", *shlex.split(flags), "-o", "solver", cwd=tmp_path)
+    shutil.rmtree(tmp_path / "gone")
+    with pytest.raises(AssertionError, match=r"solver.c:6: .*gone/bin/python.* restore it or build again"):
+        run("./solver", cwd=tmp_path, PYTHONPATH="")
+    assert run("./solver", cwd=tmp_path, PYTHONPATH=packages) == "2.5"

@@ -153,6 +153,7 @@ def spare(
 
 async def _stand_by(folder: Path, cluster: Cluster, host: str, listen: str | None) -> Cluster:
     """It holds the host's first port meanwhile, which shows `tend` that it is ready."""
+    from livesteer.wire.secure import host_to_bind
 
     def greet(_: object, writer: asyncio.StreamWriter) -> None:
         writer.write(greeting)
@@ -162,7 +163,7 @@ async def _stand_by(folder: Path, cluster: Cluster, host: str, listen: str | Non
     address = listen or next(layout.addresses.get(it, it) for it in layout.spares if same_host(it, host))
     with ExitStack() as stack:
         with suppress(OSError):  # With its port taken, it can still replace a node.
-            stack.callback((await asyncio.start_server(greet, address, layout.port)).close)
+            stack.callback((await asyncio.start_server(greet, host_to_bind(address), layout.port)).close)
         while not topology.slots_on(cluster, host):
             await asyncio.sleep(_LOOK_S)
             with suppress(SteeringError, OSError):  # The file system may be away for a moment.

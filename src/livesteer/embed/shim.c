@@ -16,6 +16,7 @@
 #include "livesteer.h"
 
 #define INTERFACE 3 /* as in start.py */
+#define CURE "; every node needs the environment that the program was built with, so restore it or build again"
 #define AT(pointer) ((unsigned long long)(uintptr_t)(pointer))
 #define SIZE(count) ((unsigned long long)(count))
 
@@ -117,7 +118,7 @@ static int take_exception(void) {
     PyErr_NormalizeException(&type, &error, &traceback);
     PyObject *said = bridge ? PyObject_CallMethod(bridge, "explain", "O", error)
                             : Py_BuildValue("iN", LIVESTEER_FAILED,
-                                            PyUnicode_FromFormat("%s can't load livesteer: %R", LIVESTEER_PYTHON, error));
+                                            PyUnicode_FromFormat("%s can't load livesteer: %R" CURE, LIVESTEER_PYTHON, error));
     int code = LIVESTEER_FAILED;
     const char *text = "the cause could not be put into words";
     if (!said || !PyArg_ParseTuple(said, "is", &code, &text)) PyErr_Clear();
@@ -130,7 +131,7 @@ static int take_exception(void) {
 }
 
 /* The solver's locale, standard streams and signal handlers stay as they are. PYTHONHOME and PYTHONPATH may be meant
- * for another Python, so the library and the packages are those that the program was built with. */
+ * for another Python, so the library and packages that the program was built with come first, and PYTHONPATH last. */
 static int start_python(void) {
     PyPreConfig early;
     PyPreConfig_InitPythonConfig(&early);
@@ -146,9 +147,10 @@ static int start_python(void) {
     if (!PyStatus_Exception(status)) status = Py_InitializeFromConfig(&config);
     PyConfig_Clear(&config);
     if (PyStatus_Exception(status)) {
-        snprintf(message, sizeof message, "%s could not start: %s", LIVESTEER_PYTHON, status.err_msg);
+        snprintf(message, sizeof message, "%s could not start: %s" CURE, LIVESTEER_PYTHON, status.err_msg);
         return LIVESTEER_FAILED;
     }
+    PyRun_SimpleString("import os, sys; sys.path += map(os.path.abspath, filter(None, os.getenv('PYTHONPATH', '').split(':')))");
     PyEval_SaveThread();
     return LIVESTEER_OK;
 }

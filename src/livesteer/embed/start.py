@@ -24,8 +24,6 @@ def start(interface: int, is_ours: bool, *shim: Any) -> Bridge:
         os._exit(1)
     if is_ours:
         _expose_libpython()
-        # The shim has left PYTHONPATH out. It comes last, so that it adds the solver's views and replaces no package.
-        sys.path += [os.path.abspath(it) for it in os.environ.get("PYTHONPATH", "").split(os.pathsep) if it]
         # Importing `signal` takes Ctrl-C from the solver. A write to a dead agent or a full disk must not end it.
         if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
             signal.signal(signal.SIGINT, signal.SIG_DFL)
