@@ -28,6 +28,7 @@ from livesteer.model.shortfall import Shortfall
 # 6 records where a lone log lives, and makes thin writes and gathers that are put back exact.
 FORMAT = 6
 WHOLE_FORMAT = 5  # Commands of earlier formats keep the faults that they ran with.
+EXACT_FORMAT = 6  # So do those before this one, in thin writes, gathers that are put back and edits through a setter.
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
 SCHEDULES_MAX = 1000  # whose actions have yet to run
@@ -129,7 +130,7 @@ class Cause(StrEnum):
 
     CHECK = "check"  # the solver's check raised
     HANDLER = "handler"  # the solver's handler or `on_edit` raised
-    REACTION = "reaction"  # the solver's reaction to one of its effects raised
+    REACTION = "reaction"  # the solver's reaction to one of its effects raised, or lost a write
     BINDING = "binding"  # the field's array can't take the write
     DECLARATION = "declaration"  # the object, command, field, parameter or unit is not declared as it was
     INPUT = "input"  # its values, ids or region don't fit what the ranks hold

@@ -7,6 +7,7 @@ import math
 import os
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any, ClassVar, NoReturn, TypeVar
 from weakref import ref
 
@@ -228,13 +229,7 @@ class Steering:
 
         Once it has run `per_step` times at a step, that step's commands end.
         """
-
-        def reacting() -> None:
-            self._publisher.bindings.end_bounds()  # Bounds end even on a rank that the command has passed by.
-            with self._publisher.bindings.solver_runs():
-                reaction()
-
-        self._commands.react(effect, reacting, per_step)
+        self._commands.react(effect, partial(self._publisher.bindings.react, reaction), per_step)
 
     def vouch_for_writes(self, *commands: str) -> NoReturn:
         raise UsageError(

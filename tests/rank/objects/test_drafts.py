@@ -1,17 +1,18 @@
-"""With a setter, each write of a handler reaches the solver, or the command fails."""
+"""With a setter, each write of a handler or a reaction reaches the solver, or its command fails."""
 
 import pickle
+from contextlib import nullcontext
 from functools import partial
 
 import numpy as np
 import pytest
 
-from livesteer import Field
+from livesteer import Field, UsageError
+from livesteer.model.entries import FORMAT
 from tests.commands.ranks import Ranks
-from tests.support import unmet
 
 
-def run(*moves):
+def run(*moves, rules=FORMAT):
     q = {"age": np.array([5.0, 5.0, 5.0]), "ids": [0, 1, 2], "edits": []}
 
     def declare(steering, rank):
@@ -21,12 +22,26 @@ def run(*moves):
         floats.command(lambda target: [it(target, q) for it in moves] and None, name="go")
         return floats
 
-    return Ranks(declare).run("go"), q["age"].tolist()
+    ranks = Ranks(declare)
+    return ranks.apply(ranks.command("go"), rules=rules), q["age"].tolist()
 
 
 def edit(target, q):
     q["edits"].append(target.edit("age"))
     q["edits"][-1][1] += 1
+
+
+def block(target, q):
+    with target.editing("age") as ages:
+        ages[1] += 1
+
+
+def look(target, q):
+    target["age"]
+
+
+def announce(target, q):
+    target.edit("age")
 
 
 def write_through_first_edit(target, q):
@@ -61,11 +76,17 @@ def grow(target, q):
     ("moves", "ages"),
     [
         ((edit, move), [5, 6, 5]),
-        ((edit, change_another), [5, 6, 7]),
-        ((edit, change_another, move), [5, 6, 7]),
         ((edit, edit, write_through_first_edit), [5, 17, 5]),
-        ((edit, double_through_the_target, edit), [10, 13, 10]),
+        ((edit, look, write_through_first_edit), [5, 16, 5]),
+        ((double, edit), [10, 11, 10]),
         ((grow, move, edit), [5, 6, 5, 0]),
+        ((block, move), [5, 6, 5]),
+        ((block, change_another), [5, 6, 7]),
+        ((block, change_another, move), [5, 6, 7]),
+        ((block, double, block), [10, 13, 10]),
+        ((block, double_through_the_target, edit), [10, 13, 10]),
+        ((block, rotate, move), [5, 5, 6]),
+        ((block, grow, move, block), [5, 7, 5, 0]),
     ],
 )
 def test_every_write_arrives(moves, ages):
@@ -73,10 +94,47 @@ def test_every_write_arrives(moves, ages):
     assert (result.fate, found) == ("applied", ages)
 
 
-@pytest.mark.parametrize("moves", [(double,), (rotate, move), (move, rotate, move), (grow, move)])
-def test_an_edit_that_the_handlers_own_array_lacks_is_not_placed_by_a_guess(moves):
-    result, _ = run(edit, *moves)
-    assert result.fate == "failed" and "call edit last" in result.error
+CURE = "with target.editing(field) as values"
+
+
+@pytest.mark.parametrize("moves", [(double,), (change_another,), (rotate, move), (move, rotate, move), (grow, move)])
+@pytest.mark.parametrize("first", [edit, announce])
+def test_an_edit_that_the_handlers_own_array_lacks_is_not_placed_by_a_guess(first, moves):
+    result, _ = run(first, *moves)
+    if first is announce and rotate in moves:  # The field has the copy's values, so nothing is lost.
+        assert result.fate == "applied"
+    else:
+        assert result.fate == "failed" and CURE in result.error
+
+
+@pytest.mark.parametrize(
+    ("moves", "fate", "ages"),
+    [
+        ((edit, change_another), "applied", [5, 6, 7]),
+        ((edit, change_another, move), "applied", [5, 6, 7]),
+        ((edit, double_through_the_target, edit), "applied", [10, 13, 10]),
+        ((announce, double), "applied", [10, 10, 10]),
+        ((edit, double), "failed", [5, 5, 5]),
+    ],
+)
+def test_a_command_of_format_5_replays_as_it_ran(moves, fate, ages):
+    result, found = run(*moves, rules=5)
+    assert (result.fate, found) == (fate, ages)
+
+
+def test_a_block_that_raises_writes_nothing():
+    def stumble(target, q):
+        with pytest.raises(ZeroDivisionError), target.editing("age") as ages:
+            ages[0] = 1
+            ages[1] = 1 / 0
+
+    result, found = run(stumble)
+    assert (result.fate, found) == ("applied", [5, 5, 5])
+
+
+def test_a_block_is_put_back_if_its_handler_fails():
+    result, found = run(block, block, lambda target, q: 1 / 0)
+    assert (result.fate, result.changed, found) == ("failed", (), [5, 5, 5])
 
 
 @pytest.mark.parametrize("rows", [None, 1, [1], (1, 2), [-2, 7], slice(1, 2), np.array([False, True, False])])
@@ -89,9 +147,6 @@ def test_an_edit_is_put_back_through_the_setter_however_it_names_its_rows(rows):
     assert (result.fate, result.changed, found) == ("failed", (), [5, 5, 5])
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 700: a bare write leaves no trace")
-
-
 @pytest.mark.parametrize(
     "write",
     [
@@ -99,25 +154,26 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 700: 
         lambda ages: ages[::-1].__setitem__([2], 5),
         lambda ages: ages.__setitem__(np.arange(3) < ages - 4, 5),
         lambda ages: ages[:1].fill(5),
-        pytest.param(lambda ages: memoryview(ages).__setitem__(0, 5.0), marks=UNSEEN),
+        lambda ages: memoryview(ages).__setitem__(0, 5.0),
     ],
 )
-def test_an_edit_to_the_old_value_of_a_cell_that_the_handler_has_changed_is_not_dropped(write):
+@pytest.mark.parametrize("in_a_block", [False, True])
+def test_an_edit_to_the_old_value_of_a_cell_that_the_handler_has_changed_is_not_dropped(write, in_a_block):
     def push(target, q):
-        ages = target.edit("age")
-        double(target, q)
-        write(ages)
+        with target.editing("age") if in_a_block else nullcontext(target.edit("age")) as ages:
+            double(target, q)
+            write(ages)
 
-    result, found = run(push)
-    assert "call edit last" in result.error or found == [5, 10, 10]
+    result, _ = run(push)
+    assert result.fate == "failed" and CURE in result.error
 
 
-def test_a_handler_may_make_its_own_array_from_an_edit_that_it_leaves_alone():
+def test_a_handler_may_make_its_own_array_from_an_edit():
     def renew(target, q):
         ages = target.edit("age")
-        assert type(ages * 2) is np.ndarray and type(ages.sum()) is np.float64
+        assert type(ages) is np.ndarray
+        ages[0] = 1
         q["age"] = ages.copy()
-        q["age"][0] = 1
 
     result, found = run(renew)
     assert (result.fate, found) == ("applied", [1, 5, 5])
@@ -161,7 +217,7 @@ GETTERS = {
 }
 
 
-def react(getter, *moves, has_setter=True):
+def solver(getter, moves=(), has_setter=True):
     q = {"age": np.full(3, 5.0), "host": np.full(3, 5.0), "ids": [0, 1, 2], "edits": []}
     q["set"] = lambda new: q.update(age=new.copy()) or np.copyto(q["host"], new)
 
@@ -174,24 +230,25 @@ def react(getter, *moves, has_setter=True):
         steering.react("aged", lambda: [it(floats, q) for it in moves])
         return floats
 
-    ranks = Ranks(declare)
-    assert ranks.run("go").fate == "applied"
+    return Ranks(declare), q
+
+
+def react(getter, *moves, has_setter=True, fate="applied", rules=FORMAT):
+    """`Ranks` raises whatever would end the job."""
+    ranks, q = solver(getter, moves, has_setter)
+    result = ranks.apply(ranks.command("go"), rules=rules)
+    assert result.fate == fate and (fate == "applied" or (result.cause == "reaction" and CURE in result.error))
     return q["age"].tolist()
-
-
-def look(target, q):
-    target["age"]
-
-
-def announce(target, q):
-    target.edit("age")
 
 
 def store(target, q):
     q["set"](q["edits"][-1])
 
 
-LOST = unmet("bug 1268: a sound solver makes the same calls")
+def clamp(target, q):
+    q["age"] = np.minimum(q["age"], 5)
+
+
 ARRIVING = [
     ((edit,), [5, 6, 5]),
     ((edit, edit, write_through_first_edit), [5, 17, 5]),
@@ -202,16 +259,48 @@ ARRIVING = [
 ]
 
 
-@pytest.mark.parametrize("getter", ["own", pytest.param("new copy", marks=LOST)])
 @pytest.mark.parametrize(("moves", "ages"), ARRIVING)
-def test_every_write_of_a_reaction_arrives(getter, moves, ages):
+def test_a_reactions_bare_edit_arrives_or_fails_its_command(moves, ages):
+    assert react("own", *moves) == ages
+    assert react("new copy", *moves, fate="failed") == react("new copy", *moves, rules=5)
+
+
+@pytest.mark.parametrize("getter", GETTERS)
+@pytest.mark.parametrize(
+    ("moves", "ages"),
+    [
+        ((block,), [5, 6, 5]),
+        ((block, block), [5, 7, 5]),
+        ((block, look, block, look), [5, 7, 5]),
+        ((block, move), [5, 6, 5]),
+        ((block, double), [10, 12, 10]),
+        ((block, clamp), [5, 5, 5]),
+        ((block, rotate, move), [5, 5, 6]),
+        ((block, grow, move), [5, 6, 5, 0]),
+    ],
+)
+def test_every_write_in_a_block_arrives_from_a_reaction_and_from_the_solver(getter, moves, ages):
     assert react(getter, *moves) == ages
+    ranks, q = solver(getter)
+    for it in moves:
+        it(ranks.targets[0], q)
+    assert q["age"].tolist() == ages
 
 
-@LOST
-@pytest.mark.parametrize("getter", ["refilled", "kept"])
-def test_a_reactions_edit_of_a_buffer_arrives(getter):
-    assert react(getter, edit) == [5, 6, 5]
+def test_a_block_also_writes_to_a_field_with_no_setter():
+    assert react("own", block, double, has_setter=False) == [10, 12, 10]
+
+
+def test_a_change_inside_a_block_fails_a_reactions_command_and_raises_in_the_solver():
+    def meddle(target, q):
+        with target.editing("age") as ages:
+            ages[0] = 1
+            change_another(target, q)
+
+    assert react("own", meddle, double, fate="failed") == [10, 10, 14]
+    ranks, q = solver("own")
+    with pytest.raises(UsageError, match="before or after that block"):
+        meddle(ranks.targets[0], q)
 
 
 @pytest.mark.parametrize("has_setter", [True, False])
@@ -222,24 +311,20 @@ def test_a_reaction_still_edits_the_solvers_own_array_in_place(has_setter):
 
 @pytest.mark.parametrize("has_setter", [True, False])
 def test_a_reaction_may_make_its_own_array_from_its_edit(has_setter):
+    """A reaction that then changes it again looks like one that has lost its edit, so only its values are assured."""
+    doubted = partial(react, has_setter=has_setter, fate="failed" if has_setter else "applied")
     assert react("new copy", edit, store, has_setter=has_setter) == [5, 6, 5]
-    assert react("new copy", edit, store, double, has_setter=has_setter) == [10, 12, 10]
-    assert react("new copy", edit, store, grow, move, has_setter=has_setter) == [5, 6, 5, 0]
-    assert react("new copy", edit, store, rotate, move, has_setter=has_setter) == [5, 5, 6]
-
-
-@pytest.mark.parametrize("has_setter", [True, False])
-def test_a_reaction_that_clamps_its_edit_back_is_not_overruled(has_setter):
-    def clamp(target, q):
-        q["age"] = np.minimum(q["age"], 5)
-
-    assert react("new copy", edit, store, clamp, has_setter=has_setter) == [5, 5, 5]
+    assert doubted("new copy", edit, store, double) == [10, 12, 10]
+    assert doubted("new copy", edit, store, grow, move) == [5, 6, 5, 0]
+    assert doubted("new copy", edit, store, rotate, move) == [5, 5, 6]
+    assert doubted("new copy", edit, store, clamp) == [5, 5, 5]
 
 
 @pytest.mark.parametrize("getter", ["own", "new copy"])
 @pytest.mark.parametrize("has_setter", [True, False])
-def test_a_reaction_may_announce_a_change_of_its_own_array(getter, has_setter):
-    assert react(getter, announce, double, look, double, has_setter=has_setter) == [20, 20, 20]
+def test_a_reaction_that_announces_a_change_of_its_own_array_is_not_overruled(getter, has_setter):
+    fate = "failed" if has_setter and getter == "new copy" else "applied"
+    assert react(getter, announce, double, look, double, has_setter=has_setter, fate=fate) == [20, 20, 20]
 
 
 def test_a_reaction_that_edits_the_solvers_own_array_calls_no_setter():

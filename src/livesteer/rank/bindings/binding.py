@@ -152,6 +152,8 @@ class Bindings:
         self.keeper: Keeper | None = None  # There is one while a command runs that may have to be taken back.
         self.writes: dict[Hashable, Finish] = {}  # The ones that the running handler has begun, by binding or draft.
         self.drafts: dict[Hashable, Any] = {}  # Its copies of the fields that have setters, by object and field.
+        # While a reaction runs: for each doubtful write, a function that says afterwards why it was lost, or "".
+        self.doubts: list[Callable[[], str]] | None = None
         self.any_remote = False  # True once any field has been a `Remote`.
         self.solver_s = 0.0  # The wall time in the solver's code, which may block. With a `Remote`, so may any call.
         self.frames_unpaid = False  # True for a run's first frames, which the budget doesn't pace.
@@ -184,6 +186,17 @@ class Bindings:
         finally:
             self.holding = holding
             self.solver_s += monotonic() - began_s
+
+    def react(self, reaction: Callable[[], Any]) -> str:
+        """Run a reaction. Returns why a write of it has not reached the solver, which fails only its command, or ""."""
+        self.end_bounds()  # Bounds end even on a rank that the command has passed by.
+        self.doubts = []
+        try:
+            with self.solver_runs():
+                reaction()
+                return next(filter(None, [it() for it in self.doubts]), "")
+        finally:
+            self.doubts = None
 
     def call(self, function: Callable[..., Any], *arguments: Any) -> Any:
         """For whatever may ask a function of the solver's."""

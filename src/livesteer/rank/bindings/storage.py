@@ -21,13 +21,6 @@ _SPELLING = re.compile(r"\s*(\*\*|\^)\s*|\s+(?=[/*])|(?<=[/*])\s+")
 _dtype_of = attrgetter("dtype")
 
 
-class Plain(np.ndarray):
-    """The base of the library's own arrays. NumPy gives their copies the same class, and a solver may bind those."""
-
-    def __reduce_ex__(self, protocol: Any) -> Any:
-        return self.view(np.ndarray).__reduce_ex__(protocol)
-
-
 def checked_stack(array: np.ndarray, dtype: np.dtype, unit: str) -> np.ndarray:
     """The array, or a plain view of it if it carries the declared unit."""
     if hasattr(array, "mask"):
@@ -38,7 +31,7 @@ def checked_stack(array: np.ndarray, dtype: np.dtype, unit: str) -> np.ndarray:
         )
     carried = getattr(array, "units", getattr(array, "unit", None))  # unyt uses one name, and Astropy the other.
     if carried is None:
-        return array.view(np.ndarray) if isinstance(array, Plain) else array
+        return array
     if unit and _spelling(str(carried)) != _spelling(unit):
         raise Unusable(
             f"is in {str(carried)!r}, and is declared in {unit!r}. Declare it in {str(carried)!r}, or if that is "

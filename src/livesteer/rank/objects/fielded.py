@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 from time import monotonic
 from typing import Any
@@ -11,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.budget import clock
-from livesteer.model.entries import WHOLE_FORMAT
+from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.remote import Remote
@@ -20,7 +21,7 @@ from livesteer.model.topology import Topology
 from livesteer.rank.bindings.binding import Binding, Finish, Fixed, Function, Replaced, Unusable, is_same
 from livesteer.rank.bindings.device.arrays import DeviceArrays, holds_foreign
 from livesteer.rank.bindings.storage import checked_patches, checked_stack, read_only
-from livesteer.rank.objects.drafts import Draft
+from livesteer.rank.objects.drafts import Draft, changes
 from livesteer.rank.objects.steerable import Frames, Steerable
 
 _BARE = (
@@ -35,6 +36,10 @@ _LOOPED = (
 _NO_SETTER = (
     "is in an array that can't be written to. Bind a getter and a setter, {} = get, set, or declare the field with "
     "writable=False"
+)
+_UNSTORED = (
+    "has a getter that gives a copy, so `edit` in a reaction gave one, and the field does not hold its values. "
+    "Write in `with target.editing(field) as values:`, which calls the setter"
 )
 _UNPAID_BYTES_MAX = 1 << 20
 _SAMPLED_ROWS = 64
@@ -225,36 +230,31 @@ class Fielded(Steerable):
     def edit(self, field: str, rows: Any = None, *, announced: bool = False) -> Any:
         """The field's array, made safe to write to. `rows` promises that no others will change.
 
-        Stock writes, which have `announced` themselves, get a `Remote` as it is.
+        If the field has a setter, use `editing`. Built-in writes have `announced` themselves, and get a `Remote`.
         """
-        bindings = self._bindings
-        if bindings.handling:
-            if finish := bindings.writes.pop(self._binding(field), None) or bindings.writes.get(self._write_key(field)):
-                finish()
-            self.check_writable(field)
-        if not announced:
-            self.announce(field, rows)
-        began_at = monotonic()
-        values = self._read(field)
-        if bindings.keeper and not announced:
-            bindings.keeper.keep_rows(self, field, values, rows)
-        finish = None
+        values = self._begin_edit(field, rows, announced)
+        return values if announced or not isinstance(values, Remote) else self._open_remote(field, values)
+
+    @contextmanager
+    def editing(self, field: str, rows: Any = None) -> Iterator[Any]:
+        """`with` this, write to any field, in a handler, a reaction or the solver. `rows` is as for `edit`.
+
+        With a setter it gives a NumPy copy, which replaces the field as the block ends, unless the block raises.
+        """
+        values: Any = self._begin_edit(field, rows, False)
         if not isinstance(values, Remote):
-            self._publisher.withdraw(self, field, values, rows, began_at)
-            finish = self.bound[field].begin_write(values, rows) if bindings.handling else None
+            yield values
+        elif not self.bound[field].setter:
+            yield self._open_remote(field, values)
         else:
-            bindings.forget()  # What has been fetched of other fields may be of the same cells.
-            if not announced and bindings.handling and self.bound[field].setter:
-                values, finish = self._open_draft(field, values)
-            elif not announced:
-                values, finish = values.open_edit() if bindings.handling else (values.as_given(), None)
-        bindings.edited.add(f"{self.spec.name}.{field}")
-        if finish:
-            bindings.writes[self.bound[field]] = partial(self._finish_write, field, self.table, finish)
-        self.unchanged.discard(field)
-        if bindings.bounded:
-            bindings.end_bounds()
-        return values
+            draft = self._draft(field, values)
+            yield draft.values
+            try:
+                self._finish_write(field, None, draft.send)
+            except UsageError as error:
+                if self._bindings.doubts is None:
+                    raise
+                self._bindings.doubts.append(partial(str, error))
 
     def check_writable(self, field: str) -> None:
         """Raise UsageError if a command's write to the field would not reach the solver."""
@@ -412,19 +412,68 @@ class Fielded(Steerable):
         self.bind(field, binding)
         self._bindings.note(binding)
 
+    def _begin_edit(self, field: str, rows: Any, announced: bool) -> Any:
+        """Returns the field's values, of which a `Remote` has yet to be opened."""
+        bindings = self._bindings
+        if bindings.handling:
+            if finish := bindings.writes.pop(self._binding(field), None) or bindings.writes.get(self._write_key(field)):
+                finish()
+            self.check_writable(field)
+        if not announced:
+            self.announce(field, rows)
+        began_at = monotonic()
+        values = self._read(field)
+        if bindings.keeper and not announced:
+            bindings.keeper.keep_rows(self, field, values, rows)
+        if isinstance(values, Remote):
+            bindings.forget()  # What has been fetched of other fields may be of the same cells.
+        else:
+            self._publisher.withdraw(self, field, values, rows, began_at)
+            if bindings.handling:
+                self._finish_later(field, self.bound[field].begin_write(values, rows))
+        bindings.edited.add(f"{self.spec.name}.{field}")
+        self.unchanged.discard(field)
+        if bindings.bounded:
+            bindings.end_bounds()
+        return values
+
+    def _finish_later(self, field: str, finish: Finish | None) -> None:
+        if finish:
+            self._bindings.writes[self.bound[field]] = partial(self._finish_write, field, self.table, finish)
+
     def _write_key(self, field: str) -> Hashable:
         return self._bindings.drafts.get((self, field)) or self._binding(field)
 
-    def _open_draft(self, field: str, arrays: Any) -> tuple[Any, Finish | None]:
-        """A handler's edits of a field share one copy, so that none undoes another."""
-        bindings = self._bindings
+    def _draft(self, field: str, arrays: Any) -> Draft:
+        return Draft(arrays, partial(self._read, field), self.row_keys)
+
+    def _open_remote(self, field: str, arrays: Any) -> Any:
+        """What `edit` gives. With a setter, a handler's edits of a field share one copy, so none undoes another."""
+        bindings, setter = self._bindings, self.bound[field].setter
+        if not bindings.handling:
+            if setter and bindings.doubts is not None and bindings.rules >= EXACT_FORMAT and arrays.is_a_copy():
+                bindings.doubts.append(partial(self._why_unstored, field, arrays))
+            return arrays.as_given()
+        if not setter:
+            values, finish = arrays.open_edit()
+            self._finish_later(field, finish)
+            return values
         if not ((draft := bindings.drafts.get((self, field))) and draft.follow(arrays)):
-            draft = Draft(arrays, partial(self._read, field), self.row_keys)
+            draft = self._draft(field, arrays)
         if bindings.rules < WHOLE_FORMAT:
-            return draft.values, draft.send_as_format_4
-        bindings.drafts[self, field] = draft
-        bindings.writes[draft] = partial(self._finish_write, field, None, draft.send)
-        return draft.values, None
+            self._finish_later(field, partial(draft.send, bindings.rules))
+        else:
+            bindings.drafts[self, field] = draft
+            bindings.writes[draft] = partial(self._finish_write, field, None, partial(draft.send, bindings.rules))
+        return draft.values
+
+    def _why_unstored(self, field: str, copy: DeviceArrays) -> str:
+        try:
+            now = copy if self.is_deleted else self._read(field)
+        except UsageError as error:
+            return str(error)
+        is_stored = getattr(now, "shape", None) == copy.shape and not len(changes(now.cells(), copy.cells()))
+        return "" if is_stored else str(self.misfit(field, _UNSTORED))
 
     def _finish_write(self, field: str, table: Layout | Rows | Topology | None, finish: Finish) -> None:
         """A write in place gives its `table`. It isn't looked at again after a regrid, which may free its array."""

@@ -97,6 +97,15 @@ class DeviceArrays(Remote):
     def open_edit(self) -> tuple[Any, Callable[[], None]]:
         return self.as_given(), self._wait
 
+    def is_a_copy(self) -> bool:
+        """Whether the solver could write to these arrays, though its getter gives others each time."""
+        return not self.library.is_frozen and self._addresses() != self._like(self._binding.ask())._addresses()
+
+    def cells(self) -> np.ndarray:
+        """A new array of all their present values, by place."""
+        values = self._read_all()
+        return np.concatenate(values, axis=None) if self.is_listed else values.flatten()
+
     def wraps_same_arrays(self, other: DeviceArrays) -> bool:
         return self.shape == other.shape and all(map(operator.is_, self._arrays, other._arrays))
 

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import re
 import sys
-from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import cache
 from importlib import import_module
 from typing import Any
@@ -13,7 +13,6 @@ from typing import Any
 import numpy as np
 
 from livesteer.rank.bindings.binding import Unusable
-from livesteer.rank.bindings.storage import Plain
 
 _DLPACK_CPU = 1
 Address = tuple[int, tuple[int, ...]]  # of the first cell, and the strides
@@ -24,6 +23,7 @@ class Library:
 
     module = "numpy"
     is_mutable = False  # If so, `put` writes in place.
+    is_frozen = False  # If so, not even the solver can write in place.
     lowest: tuple[int, ...] = ()  # The first release that has all that is used here.
 
     def __init__(self) -> None:
@@ -42,7 +42,7 @@ class Library:
         return True
 
     def address(self, array: Any) -> Address:
-        raise NotImplementedError
+        return array.ctypes.data, array.strides
 
     def wait(self, array: Any) -> None:
         """Until all work on the array is done. No array knows which streams use it, so that is its device's work."""
@@ -156,15 +156,20 @@ class Torch(Library):
 
 
 class Jax(Library):
-    """It compiles a function for each size of its arguments, so sizes are rounded up to a few."""
+    """It compiles a function for each size of its arguments, so sizes are rounded up to a few.
+
+    An array on several devices is read and written one shard at a time. So it keeps its sharding, of any kind.
+    """
 
     module = "jax.numpy"
+    is_frozen = True
     lowest = (0, 8)
     _PLACES_MIN = 1 << 10
 
     def __init__(self) -> None:
         super().__init__()
         jax = self._jax = import_module("jax")
+        self._no_mesh = jax.sharding.Mesh(np.empty((), object), ())
         self._take = jax.jit(self.gather)
         self._put = jax.jit(lambda array, places, values: array.ravel().at[places].set(values).reshape(array.shape))
         self._compile = cache(lambda function: jax.jit(function, static_argnums=(0, 1)))
@@ -175,17 +180,43 @@ class Jax(Library):
     def wait(self, array: Any) -> None:
         array.block_until_ready()
 
-    def using(self, array: Any) -> AbstractContextManager[Any]:
-        return self._jax.enable_x64(True)
+    @contextmanager
+    def using(self, array: Any) -> Iterator[None]:
+        """A mesh that the solver has set would forbid work on one of its devices alone."""
+        with self._jax.enable_x64(True), self._jax.set_mesh(self._no_mesh):
+            yield
 
     def gather(self, array: Any, places: Any) -> Any:
         return array.ravel()[places]
 
     def take(self, array: Any, places: np.ndarray) -> np.ndarray:
-        return np.asarray(self._take(array, self.padded(places, self._PLACES_MIN)))[: len(places)]
+        values = np.empty(len(places), array.dtype)
+        for shard, chosen, own in self._by_shard(array, places):
+            if len(own):
+                values[chosen] = np.asarray(self._take(shard, self.padded(own, self._PLACES_MIN)))[: len(own)]
+        return values
 
     def put(self, array: Any, places: np.ndarray, values: np.ndarray) -> Any:
-        return self._put(array, self.padded(places, self._PLACES_MIN), self.padded(values, self._PLACES_MIN))
+        shards = [
+            self._put(shard, *[self.padded(it, self._PLACES_MIN) for it in (own, values[chosen])])
+            if len(own)
+            else shard
+            for shard, chosen, own in self._by_shard(array, places)
+        ]
+        if isinstance(array.sharding, self._jax.sharding.SingleDeviceSharding):
+            return shards[0]
+        return self._jax.make_array_from_single_device_arrays(array.shape, array.sharding, shards)
+
+    def _by_shard(self, array: Any, places: np.ndarray) -> Iterator[tuple[Any, Any, np.ndarray]]:
+        """For each device: its part of the array, which of the places that has, and where they are in it."""
+        if isinstance(array.sharding, self._jax.sharding.SingleDeviceSharding):
+            yield array, slice(None), places
+            return
+        index = np.transpose(np.unravel_index(places, array.shape))
+        for shard in array.addressable_shards:
+            own = index - [it.start or 0 for it in shard.index]
+            chosen = ((own >= 0) & (own < shard.data.shape)).all(1)
+            yield shard.data, chosen, np.ravel_multi_index(tuple(own[chosen].T), shard.data.shape)
 
     def compiled(self, function: Callable[..., Any]) -> Callable[..., Any]:
         return self._compile(function)
@@ -214,8 +245,6 @@ def adopt(array: Any) -> tuple[Library, Any]:
             return _loaded(kind), array
     if type(array) is np.ndarray:
         return _loaded(Library), array
-    if isinstance(array, Plain):
-        return _loaded(Library), array.view(np.ndarray)
     if not is_foreign(array):
         raise Unusable(f"must be a plain array or a list of them, not {type(array).__name__}")
     has_cuda_interface = hasattr(array, "__cuda_array_interface__")
@@ -233,6 +262,3 @@ class _Borrowed(Library):
     """Another library's memory on the host."""
 
     is_mutable = True
-
-    def address(self, array: Any) -> Address:
-        return array.ctypes.data, array.strides
