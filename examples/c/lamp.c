@@ -126,7 +126,7 @@ static FILE *open_checkpoint(const char *name, const char *mode) {
 static void save(const char *name) {
     const void *state;
     size_t bytes;
-    livesteer_checkpoint(&state, &bytes);
+    livesteer_checkpoint_together(&state, &bytes);
     FILE *file = open_checkpoint(name, "wb");
     fwrite(&now, sizeof now, 1, file);
     for (int t = 0; t < tiles; t++) {

@@ -106,7 +106,7 @@ contains
     character(*), intent(in) :: name
     integer(int8), allocatable :: state(:)
     integer :: unit
-    call livesteer_checkpoint(state)
+    call livesteer_checkpoint(state, together=.true.)
     unit = open_checkpoint(name, "replace")
     write (unit) step, size(state), time, q, state
     close (unit)

@@ -77,8 +77,8 @@ class Bridge:
         self._effects = effects = self._run.close()
         return bool(effects)
 
-    def checkpoint(self, data: int, count: int) -> None:
-        self._checkpoint = self._run.checkpoint()
+    def checkpoint(self, data: int, count: int, together: int = 0) -> None:
+        self._checkpoint = self._run.checkpoint(together=bool(together))
         c_void_p.from_address(present(data, "bytes")).value = ctypes.cast(self._checkpoint, c_void_p).value  # type: ignore[arg-type]
         c_size_t.from_address(present(count, "count")).value = len(self._checkpoint)
 

@@ -33,6 +33,8 @@ static struct { char owner[NAME_BYTES], name[NAME_BYTES], bytes[8]; const char *
 static int numbers_known;
 
 static __thread jmp_buf *innermost_callback; /* where an unchecked failure goes, or NULL outside callbacks */
+static __thread livesteer_unwinder *running_under; /* the innermost callback runs under this one, if any */
+static livesteer_unwinder *unwinders;
 
 /* One call that binds, as arrays.py reads it. */
 enum { BLOCK, POINTERS, POINTER, STRIDED, AXES_MAX = 4 };
@@ -54,7 +56,16 @@ int livesteer_fail(const char *why) {
     return LIVESTEER_FAILED;
 }
 
+void livesteer_add_unwinder(livesteer_unwinder *unwinder) { unwinder->next = unwinders, unwinders = unwinder; }
+
+void livesteer_remove_unwinder(livesteer_unwinder *unwinder) {
+    livesteer_unwinder **link = &unwinders;
+    while (*link && *link != unwinder) link = &(*link)->next;
+    if (*link) *link = unwinder->next;
+}
+
 void livesteer_leave_callback(void) {
+    if (running_under) running_under->leave();
     if (innermost_callback) longjmp(*innermost_callback, 1);
 }
 
@@ -70,12 +81,13 @@ int livesteer_must(int code, const char *file, int line) {
 static int64_t call_back(livesteer_callback function, void *data) {
     fenv_t *floats = solver_floats;
     jmp_buf here, *outer = innermost_callback;
+    livesteer_unwinder *outer_unwinder = running_under;
     volatile int64_t result = LIVESTEER_FAILED;
     message[0] = 0;
     if (floats) fesetenv(floats);
-    innermost_callback = &here;
-    if (!setjmp(here)) result = function(data);
-    innermost_callback = outer;
+    innermost_callback = &here, running_under = unwinders;
+    if (!setjmp(here)) result = running_under ? running_under->run(function, data) : function(data);
+    innermost_callback = outer, running_under = outer_unwinder;
     if (floats) fegetenv(floats), fesetenv(FE_DFL_ENV);
     return result;
 }
@@ -256,6 +268,10 @@ int livesteer_close(void) {
 
 int livesteer_checkpoint(const void **bytes, size_t *count) {
     return collective("checkpoint", "(KK)", AT(bytes), AT(count));
+}
+
+int livesteer_checkpoint_together(const void **bytes, size_t *count) {
+    return collective("checkpoint", "(KKi)", AT(bytes), AT(count), 1);
 }
 
 int livesteer_progress(int64_t *step, int64_t *index) { return call("progress", "(KK)", AT(step), AT(index)); }

@@ -112,13 +112,20 @@ contains
     call check(c_close(), stat)
   end subroutine
 
-  recursive subroutine livesteer_checkpoint(state, stat)
+  !> With `together` true, it is livesteer_checkpoint_together.
+  recursive subroutine livesteer_checkpoint(state, stat, together)
     integer(c_int8_t), allocatable, intent(out) :: state(:)
     integer, intent(out), optional :: stat
+    logical, intent(in), optional :: together
+    procedure(c_checkpoint), pointer :: take
     integer(c_int8_t), pointer :: bytes(:)
     type(c_ptr) :: at
     integer(c_size_t) :: count
-    if (failed(c_checkpoint(at, count), stat)) return
+    take => c_checkpoint
+    if (present(together)) then
+      if (together) take => c_checkpoint_together
+    end if
+    if (failed(take(at, count), stat)) return
     call c_f_pointer(at, bytes, [count])
     allocate (state(count), source=bytes)
   end subroutine

@@ -28,6 +28,11 @@ interface
     type(c_ptr), intent(out) :: bytes
     integer(c_size_t), intent(out) :: count
   end function
+  integer(c_int) function c_checkpoint_together(bytes, count) bind(c, name="livesteer_checkpoint_together")
+    import
+    type(c_ptr), intent(out) :: bytes
+    integer(c_size_t), intent(out) :: count
+  end function
   integer(c_int) function c_progress(step, index) bind(c, name="livesteer_progress")
     import
     integer(int64), intent(out), optional :: step, index

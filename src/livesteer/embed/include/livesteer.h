@@ -4,8 +4,9 @@
  *
  * - A process has one run. Objects and fields are named by text. Call from one thread at a time.
  * - A call that fails prints the cause and ends the program. Inside a callback it ends that callback instead, as a
- *   failure, by longjmp. To check errors yourself, define LIVESTEER_CHECK_ERRORS before including this file. A result
- *   of 0 is then success, and after any other, livesteer_error() gives the cause.
+ *   failure: by longjmp in C, and in C++ by an exception, which the callback must let pass. To check errors yourself,
+ *   define LIVESTEER_CHECK_ERRORS before including this file. A result of 0 is then success, and after any other,
+ *   livesteer_error() gives the cause.
  * - `fields`, `params` and `options` are Python's keyword arguments, written as the inside of a TOML table:
  *   "level = {unit = 'm', low = 0}, bed = 'm'". They may be NULL.
  * - Arguments are copied, except the arrays that are bound.
@@ -42,7 +43,7 @@ typedef enum {
 const char *livesteer_error(void);
 
 /* Returns how many pieces it touched on this rank (0 from a check, a reaction or a binder), or a negative number for
- * failure. It may call this library. No C++ exception may leave it. */
+ * failure. It may call this library. No C++ exception of the solver's may leave it. */
 typedef int64_t (*livesteer_callback)(void *data);
 /* `return livesteer_fail("why");` fails a callback, and tells the client why. */
 int livesteer_fail(const char *message);
@@ -70,8 +71,10 @@ int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, live
                              size_t resume_bytes, const char *options);
 /* The fields' arrays must still exist. Call it before MPI_Finalize. Collective. */
 int livesteer_close(void);
-/* What to store in the solver's own checkpoint. To keep tracks, call it on all ranks, and save rank 0's bytes.
- * They last until the next call of this function. */
+/* What to store in the solver's own checkpoint, after livesteer_publish or livesteer_close. Save rank 0's bytes, which
+ * hold the tracks whole. They last until the next checkpoint. Collective. */
+int livesteer_checkpoint_together(const void **bytes, size_t *count);
+/* The same, but it waits for no other rank. Each leaves its part of the tracks in the run's folder. */
 int livesteer_checkpoint(const void **bytes, size_t *count);
 /* The last boundary's step, and the index of the last command or of the one being applied. Either may be NULL. */
 int livesteer_progress(int64_t *step, int64_t *index);
@@ -80,15 +83,16 @@ int livesteer_progress(int64_t *step, int64_t *index);
 
 /* Replaces `value` with its minimum over all ranks, in place of the solver's own reduction. Collective. */
 int livesteer_agree(double *value);
-/* After livesteer_agree: whether this boundary uses the objects. If not, layouts can wait. */
+/* After livesteer_agree: whether this boundary uses the objects. If not, layouts can wait. The last step always
+ * uses them, so test `livesteer_looking() || last`, in either order. */
 bool livesteer_looking(void);
-/* Runs the commands that are due. Call it once for each accepted step. Collective. */
+/* Runs the commands that are due. Call it once for each accepted step, with a rising number. Collective. */
 int livesteer_apply(int64_t step, double time);
 /* The same, at the step with which the job ends. Every acked command applies, and clients can still see that step. */
 int livesteer_apply_last(int64_t step, double time);
 /* Whether a command of the last livesteer_apply, or of livesteer_close, had this effect. All have "applied". */
 bool livesteer_caused(const char *effect);
-/* Shows the objects as they are now. Collective. */
+/* Shows the objects as they are now. Call it once after each livesteer_apply. Collective. */
 int livesteer_publish(int64_t step, double time);
 
 /* ---- Objects ---- */
@@ -209,8 +213,36 @@ int livesteer_must(int code, const char *file, int line);
 /* Ends the running callback as a failure, and returns only if there is none. */
 void livesteer_leave_callback(void);
 
+/* While one of these is added, callbacks are called through `run`, and `leave` ends them in place of longjmp. */
+typedef struct livesteer_unwinder {
+    int64_t (*run)(livesteer_callback callback, void *data);
+    void (*leave)(void);
+    struct livesteer_unwinder *next;
+} livesteer_unwinder;
+void livesteer_add_unwinder(livesteer_unwinder *unwinder);
+void livesteer_remove_unwinder(livesteer_unwinder *unwinder);
+
 #ifdef __cplusplus
 }
+#endif
+
+#if defined(__cpp_exceptions) && __cplusplus >= 201103L
+/* Each C++ file adds an unwinder for as long as its code is loaded, so that a failed call runs the destructors. */
+static struct livesteer_exceptions : livesteer_unwinder {
+    livesteer_exceptions() {
+        run = [](livesteer_callback callback, void *data) -> int64_t {
+            try {
+                return callback(data);
+            } catch (const failed_call &) {
+                return LIVESTEER_FAILED;
+            }
+        };
+        leave = [] { throw failed_call(); };
+        livesteer_add_unwinder(this);
+    }
+    ~livesteer_exceptions() { livesteer_remove_unwinder(this); }
+    struct failed_call {};
+} livesteer_exceptions_of_this_file;
 #endif
 
 #ifndef LIVESTEER_CHECK_ERRORS
@@ -219,6 +251,7 @@ void livesteer_leave_callback(void);
 #define livesteer_attach_copying(...) LIVESTEER_MUST(livesteer_attach_copying(__VA_ARGS__))
 #define livesteer_close(...) LIVESTEER_MUST(livesteer_close(__VA_ARGS__))
 #define livesteer_checkpoint(...) LIVESTEER_MUST(livesteer_checkpoint(__VA_ARGS__))
+#define livesteer_checkpoint_together(...) LIVESTEER_MUST(livesteer_checkpoint_together(__VA_ARGS__))
 #define livesteer_progress(...) LIVESTEER_MUST(livesteer_progress(__VA_ARGS__))
 #define livesteer_agree(...) LIVESTEER_MUST(livesteer_agree(__VA_ARGS__))
 #define livesteer_apply(...) LIVESTEER_MUST(livesteer_apply(__VA_ARGS__))
