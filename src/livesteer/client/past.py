@@ -36,14 +36,15 @@ class Series:
 
     def __init__(self, name: str, pages: list[api.Series], newest: Reply | None) -> None:
         last, filled = pages[-1], [it for it in pages if len(it.steps)] or pages
-        if len({(np.shape(it.values)[1 if it.ids is None else 2 :], it.unit, it.columns) for it in filled}) > 1:
+        parts = [point_rows.Rows(it.values, it.mask, it.ids) for it in filled]
+        if len({(it.unit, it.columns) for it in filled}) > 1 or point_rows.shapes_differ(parts):
             raise BadRequest(f"the shape or unit of {name!r} changes within these steps; ask for fewer")
         self.name, self.attempt, self.unit, self.columns = name, last.attempt, filled[0].unit, filled[0].columns
         self.order, self.earlier = last.index, last.earlier
         self.dropped_before = pages[0].dropped_before
         self.gaps = list(dict.fromkeys([gap for page in pages for gap in page.gaps]))
         self.steps, self.times = _joined([it.steps for it in filled]), _joined([it.times for it in filled])
-        values, mask, self.ids = point_rows.join([point_rows.Rows(it.values, it.mask, it.ids) for it in filled])
+        values, mask, self.ids = point_rows.join(parts)
         fill = np.nan if values.dtype.kind == "f" else None
         self.values: Any = values if mask is None else np.ma.masked_array(values, mask, fill_value=fill)
         if self.ids is not None:

@@ -22,7 +22,7 @@ from livesteer.gateway.errands import Errands
 from livesteer.gateway.feed import LogFeed, OwnFeed
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.gathers import Gathers
-from livesteer.gateway.history import read_history
+from livesteer.gateway.history import Forcings, read_history
 from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.past import defining
 from livesteer.gateway.past.service import Past
@@ -68,6 +68,7 @@ class Gateway:
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
         self._log_unread = log.is_unread
+        self._forcings = Forcings(log)
         self._histories = asyncio.Semaphore(2)  # Each history loads megabytes before its front can count them.
 
     async def start(self) -> None:
@@ -198,7 +199,7 @@ class Gateway:
         """The users whose next dear query or command has to wait, and for how many seconds at least."""
         schedulers = self.queries.admission.scheduler, self.commands.bills.scheduler
         waits = [it for scheduler in schedulers for it in scheduler.held_back().items()]
-        return {str(user): wait_s for user, wait_s in sorted(waits, key=lambda it: it[1])}
+        return {str(user) or "the gateway": wait_s for user, wait_s in sorted(waits, key=lambda it: it[1])}
 
     def is_short(self) -> bool:
         return self.queries.admission.is_short or self.commands.bills.scheduler.is_short
@@ -352,7 +353,7 @@ class Gateway:
                 if self.recorder.broken:  # A command that the answer lacks would seem safe to send again.
                     raise Unavailable(self.recorder.broken)
                 async with self._histories:
-                    return await read_history(self.log, request)
+                    return await read_history(self.log, self._forcings, request)
             case api.Inspect():
                 found = await self._ask_nodes() if request.nodes else None
                 connected = await self.presence.everywhere(request.timeout_s / 4) if request.connected else None

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import asyncio
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from livesteer.model.entries import LOST, SCHEDULE, Command, Entry
+from livesteer.model.entries import ALARM, CANCEL, FOLLOW, LOST, SCHEDULE, Command, Entry, Outcome
 from livesteer.model.errors import BadRequest
 from livesteer.wire import api, codec
 
@@ -14,15 +15,72 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 HISTORY_MAX, HISTORY_BYTES_MAX = 10_000, 8 << 20
+_AT_ONCE = 256  # entries, between which the gateway serves others
 _decode_command = codec.decoder(Command).decode
 
 
-async def read_history(log: CommandLog, request: api.History) -> api.Records:
+class Forcings:
+    """The `follow` commands that nothing has ended. Each entry is read once, from the first time that anybody asks."""
+
+    def __init__(self, log: CommandLog) -> None:
+        self._log, self._reading = log, asyncio.Lock()
+        self._begin()
+
+    def _begin(self) -> None:
+        self._basis, self._read = (self._log.attempt, self._log.skipped), 0
+        self._running: dict[tuple[str, str], tuple[int, int]] = {}  # An object's parameter gives an index and a step.
+        self._scheduled: dict[int, Command] = {}  # These will set parameters.
+
+    async def records(self) -> list[api.Record]:
+        log = self._log
+        async with self._reading:
+            if self._basis != (log.attempt, log.skipped):  # A resume may change outcomes.
+                self._begin()
+            while self._read < log.saved:
+                entries = await log.entries(self._read, min(log.saved - self._read, _AT_ONCE), HISTORY_BYTES_MAX)
+                for entry, outcome in zip(entries, await log.outcomes(self._read, len(entries)), strict=True):
+                    self._take(_decode_command(entry.body), outcome)
+                self._read += len(entries)
+                await asyncio.sleep(0)
+            for index, action in (await log.actions([it for it in self._scheduled if it not in log.scheduled])).items():
+                for it in _parameters_set_by(self._scheduled.pop(index)):
+                    if action.status == "applied" and it in self._running and self._running[it][1] < (action.step or 0):
+                        del self._running[it]
+            indices = sorted(index for index, _ in self._running.values())
+        return [it for index in indices for it in (await _page(log, api.History(0, index - 1, 1))).records]
+
+    def _take(self, command: Command, outcome: Outcome) -> None:
+        if outcome.status != "applied":
+            return
+        kind, parameters = "" if command.key else command.name, _parameters_set_by(command)
+        if kind == FOLLOW:
+            self._running |= dict.fromkeys(parameters, (outcome.index, outcome.step or 0))
+        elif kind == CANCEL:
+            self._running = {key: it for key, it in self._running.items() if it[0] != command.args["index"]}
+        elif kind == SCHEDULE and parameters:
+            self._scheduled[outcome.index] = command
+        elif kind != ALARM:  # An alarm's action is logged again when it fires.
+            for it in parameters:
+                self._running.pop(it, None)
+
+
+def _parameters_set_by(command: Command) -> list[tuple[str, str]]:
+    sets = [it for it in command.of_objects if it.name == "set"]
+    return [(it.key, name) for it in sets for name, value in it.args.items() if value is not None]
+
+
+async def read_history(log: CommandLog, forcings: Forcings, request: api.History) -> api.Records:
     if not 1 <= request.limit <= HISTORY_MAX or (request.after or 0) < 0:
         raise BadRequest(f"history takes a limit from 1 to {HISTORY_MAX}, after an index of 0 or more")
     await log.refresh()
     if request.scheduled:
         return await _still_to_run(log, request)
+    if request.forcings:
+        return api.Records(request.id, await forcings.records(), log.head)
+    return await _page(log, request)
+
+
+async def _page(log: CommandLog, request: api.History) -> api.Records:
     head = log.head
     after = max(head - request.limit, 0) if request.after is None else request.after
     count = wanted = max(min(request.limit, head - after), 0)

@@ -15,18 +15,25 @@ class Rows(NamedTuple):
     ids: Any = None
 
 
+def shapes_differ(parts: list[Rows]) -> bool:
+    """In more than their steps and their points. A part with no points has no shape of its own."""
+    shapes = {it.values.shape[1 if it.ids is None else 2 :] for it in _telling(parts)}
+    return len(shapes) > 1 or len({it.ids is None for it in parts}) > 1
+
+
 def all_ids(parts: list[Rows]) -> Any:
     """Those of every part. They are sorted, unless all parts agree on another order."""
-    lists = [it.ids for it in parts]
-    return lists[0] if all([np.array_equal(it, lists[0]) for it in lists]) else np.unique(np.concatenate(lists))
+    if all([np.array_equal(it.ids, parts[0].ids) for it in parts]):
+        return parts[0].ids
+    return np.unique(np.concatenate([it.ids for it in _telling(parts)]))
 
 
 def join(parts: list[Rows]) -> Rows:
     """The parts, one after another. A point is masked at the steps that don't have it."""
-    ids = all_ids(parts)
-    parts = [it if np.array_equal(it.ids, ids) else _spread(it, ids) for it in parts]
     if len(parts) == 1:
         return parts[0]
+    ids, like = all_ids(parts), _telling(parts)[0].values
+    parts = [it if np.array_equal(it.ids, ids) else _spread(it, ids, like) for it in parts]
     values = np.concatenate([it.values for it in parts])
     if all([it.mask is None for it in parts]):
         return Rows(values, None, ids)
@@ -34,8 +41,14 @@ def join(parts: list[Rows]) -> Rows:
     return Rows(values, np.concatenate(masks), ids)
 
 
-def _spread(part: Rows, ids: np.ndarray) -> Rows:
-    shape, places = (len(part.values), len(ids), *part.values.shape[2:]), ids.searchsorted(part.ids)
-    values, mask = np.zeros(shape, part.values.dtype), np.ones(shape, bool)
-    values[:, places], mask[:, places] = part.values, False if part.mask is None else part.mask
+def _telling(parts: list[Rows]) -> list[Rows]:
+    return [it for it in parts if it.ids is None or len(it.ids)] or parts[:1]
+
+
+def _spread(part: Rows, ids: np.ndarray, like: np.ndarray) -> Rows:
+    like = part.values if len(part.ids) else like
+    shape, places = (len(part.values), len(ids), *like.shape[2:]), ids.searchsorted(part.ids)
+    values, mask = np.zeros(shape, like.dtype), np.ones(shape, bool)
+    if len(places):
+        values[:, places], mask[:, places] = part.values, False if part.mask is None else part.mask
     return Rows(values, mask, ids)

@@ -242,20 +242,19 @@ def _values(store: Store, subject: Subject, stretches: list[Stretch]) -> point_r
     if not all([it.form.dtype for it in stretches]):
         raise BadRequest(f"the value of {subject.name!r} is not a number or an array; read each reply with recorded")
     ids = {form: _ids_of(store, subject, it) for form, it in {it.form: it for it in stretches}.items()}
-    kinds = {(it.shape[ids[it] is not None :], ids[it] is None, it.unit, it.columns) for it in ids}
-    checksums = {it.ids for it in ids if ids[it] is None} - {0}  # Format 4 stored none for some kinds of value.
-    if len(kinds) > 1 or len(checksums) > 1:
-        raise BadRequest(
-            f"the shape or unit of {subject.name!r} changes in these steps; ask for fewer, or read each with recorded"
-        )
     parts = []
     for it in stretches:
         values = np.frombuffer(it.values, it.form.dtype).reshape(len(it), *it.form.shape)
         mask = np.frombuffer(it.mask, bool).reshape(values.shape) if it.mask else None
         parts.append(point_rows.Rows(values, mask, ids[it.form]))
-    if parts and parts[0].ids is not None:
+    checksums = {it.ids for it in ids if ids[it] is None} - {0}  # Format 4 stored none for some kinds of value.
+    if len({(it.unit, it.columns) for it in ids}) > 1 or len(checksums) > 1 or point_rows.shapes_differ(parts):
+        raise BadRequest(
+            f"the shape or unit of {subject.name!r} changes in these steps; ask for fewer, or read each with recorded"
+        )
+    if len(ids) > 1 and parts[0].ids is not None:
         point_bytes = sum([len(it.values) * it.values.itemsize * math.prod(it.values.shape[2:]) for it in parts])
-        if len(ids) > 1 and point_bytes * len(point_rows.all_ids(parts)) > 2 * PAGE_BYTES_MAX:
+        if point_bytes * len(point_rows.all_ids(parts)) > 2 * PAGE_BYTES_MAX:
             raise BadRequest(f"too many points come and go in these steps of {subject.name!r}; ask for fewer")
     return point_rows.join(parts) if parts else point_rows.Rows(np.empty(0))
 
