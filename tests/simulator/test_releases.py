@@ -30,7 +30,7 @@ def greeting_as(name: str, release: Release) -> Any:
 def test_the_status_has_the_version_of_every_part():
     with running(1e-9) as site:
         roles = [f"{kind}{at}" for kind, count in (("gateway", 3), ("station", 3), ("node", 6)) for at in range(count)]
-        assert site.status().versions == dict.fromkeys([*roles, "ranks"], VERSION)
+        assert site.status().versions == dict.fromkeys(roles, VERSION)
 
 
 @pytest.mark.parametrize(("role", "name"), [("station1", "station1"), ("agent1", "node1")])

@@ -19,7 +19,7 @@ from livesteer.frames.reader import FrameLost, RankFrame, RankReader, Reads, wor
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.outlines import is_nested
-from livesteer.model.release import refusal
+from livesteer.model.release import OURS, PROTOCOL, VERSION, Release
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import codec, tree
 
@@ -150,7 +150,7 @@ class NodeFrames:
         self.ranks = b""
         self._folder = folder
         self._absence = ""
-        self.version = ""  # The ranks have this version of Livesteer.
+        self.release: Release | None = None  # The node's ranks have this one, if it isn't ours.
         self._words = words_of([])
         self._frames: dict[int, NodeFrame] = {}
         self._last: NodeFrame | None = None  # The last frame that was made is kept, if it has every rank.
@@ -170,9 +170,8 @@ class NodeFrames:
         self._absence = (
             _ABSENT.format(absent[0][2], self._folder.parent, os.strerror(int(absent[0][3]))) if absent else ""
         )
-        self.version = version_in(self._folder, "ranks") or self.version
-        if not found and (theirs := other_release(self._folder, "ranks")):
-            self._absence = refusal("the solver", theirs, "the agent")
+        ours = Release(PROTOCOL, version_in(self._folder, "ranks") or VERSION)
+        self.release = other_release(self._folder, "ranks") if not found else ours if ours != OURS else None
         known = {reader.rank for reader in self.readers}
         for attempt, rank in found:
             if attempt < self.attempt or rank not in known:

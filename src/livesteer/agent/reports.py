@@ -91,13 +91,7 @@ class Reporter:
         if (roster := (placed, self.stall, self._problem, self._dead, catalogue)) != self._roster:
             self._roster = roster
             member = tree.Member(
-                self._node,
-                frames.ranks,
-                self.bulk_address,
-                stall=self.stall,
-                problem=self._problem,
-                dead=self._dead,
-                version=frames.version,
+                self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem, dead=self._dead
             )
             uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
         receipts = self.receipts.take()
@@ -130,7 +124,7 @@ class Reporter:
         return True
 
     def timings(self, stamp: float) -> tree.Timings:
-        return tree.Timings(stamp, self._work_s)
+        return tree.Timings(stamp, self._work_s, ranks=self._frames.release)
 
     def _has_reported_all(self) -> bool:
         """Most boundaries leave only answers. News is what all ranks have done, so it takes one rank to rule it out."""

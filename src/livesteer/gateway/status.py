@@ -75,7 +75,6 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     state, (pieces, pieces_step) = _state(run_state), run_state.counts()
     deaths = [death for it in run_state.members for death in it.dead] if state == "dead" else []
     releases = dict(sorted((gateway.children.releases() | {f"gateway{gateway.index}": OURS}).items()))
-    of_ranks = ", ".join(sorted({it.version for it in run_state.members if it.version}))
     troubles = [
         gateway.recorder.broken,
         log.problem,
@@ -138,7 +137,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         may_pause=cluster.allow_pause,
         unsaved=gateway.unsaved(),
         leaving_out=gateway.past.leaving_out(),
-        versions={name: it.version for name, it in releases.items()} | ({"ranks": of_ranks} if of_ranks else {}),
+        versions={name: it.version for name, it in releases.items()},
     )
 
 

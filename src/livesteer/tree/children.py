@@ -177,6 +177,8 @@ class Children:
         found = {name: release for name, (release, at) in self._refused.items() if at > since}
         for child in self.by_name.values():
             found |= child.stamper.cell.releases
+            if child.stamper.ranks:
+                found[f"the solver on {child.name}"] = child.stamper.ranks
         for child in self.by_name.values():
             cell = child.stamper.cell
             linked = [f"gateway{at}" for at, lag_s in enumerate(cell.gateways_s) if lag_s is not None]

@@ -16,6 +16,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
+from livesteer.model.release import Release
 from livesteer.wire import tree
 from livesteer.wire.link import Link
 
@@ -130,6 +131,7 @@ class Stamper:
 
     def __init__(self, link: Link, lag_s: Callable[[], float]) -> None:
         self.trip, self.work = Lasting(), Lasting()
+        self.ranks: Release | None = None
         self.cell = tree.Cell()
         self._link, self._lag_s = link, lag_s
         self.loss = Loss(link)
@@ -152,7 +154,7 @@ class Stamper:
             self._rate.end_test(now, now - timings.stamp, self._traffic_bytes)
         self._add_trip(now, now - timings.stamp)
         self.work.add(now, timings.work_s)
-        self.cell = timings.cell or self.cell
+        self.cell, self.ranks = timings.cell or self.cell, timings.ranks
 
     @property
     def _traffic_bytes(self) -> int:

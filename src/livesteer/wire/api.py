@@ -581,7 +581,7 @@ class Status(Message):
     connected: Connected | None = None
     # The gateways have yet to store these up to the run's last step. Each has what stands in the way, if anything does.
     unsaved: dict[str, str] = {}
-    versions: dict[str, str] = {}  # Each gateway, station and node's agent has its version here, as do the "ranks".
+    versions: dict[str, str] = {}  # Each role has its version here, as do ranks that differ from their agent.
     leaving_out: list[int] = []  # The records with these indices are leaving out steps, as the budget is short.
 
 

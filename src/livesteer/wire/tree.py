@@ -94,7 +94,7 @@ class Cell(Struct, frozen=True, array_like=True):
     held_s: float = 0.0  # This is the mean wait that the station's own pauses cause.
     gateways_s: list[float | None] = []  # Each gateway has its lag here, or None if there is no link to it.
     nodes: dict[str, NodeTimes] = {}
-    releases: dict[str, Release] = {}  # These agents and gateways have another release than the station's.
+    releases: dict[str, Release] = {}  # These agents, ranks and gateways have another release than the station's.
 
 
 class Timings(Message):
@@ -102,6 +102,7 @@ class Timings(Message):
     work_s: float = 0.0  # An agent gives its slowest rank's step, less the waits for other ranks.
     cell: Cell | None = None  # A station sends this now and then.
     ballast: bytes = b""
+    ranks: Release | None = None  # An agent gives that of its node's ranks, if it isn't the agent's own.
 
 
 class Death(Struct, frozen=True, array_like=True):
@@ -120,7 +121,6 @@ class Member(Struct, frozen=True, array_like=True):
     serial: int = 0  # Unless the agent is ok, this is the last frame that was heard from it.
     problem: str = ""  # Its ranks want clients to be told this.
     dead: tuple[Death, ...] = ()
-    version: str = ""  # Its ranks have this version of Livesteer.
 
 
 class Roster(Message):
