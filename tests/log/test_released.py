@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from livesteer import Steering
+from livesteer import Steering, UsageError
 from livesteer.log import export_run
 from tests.log.released import awkward, solver, strided, varied
 from tests.ports import free_ports
@@ -73,6 +73,12 @@ def test_the_run_resumes_with_its_whole_history_and_takes_new_commands(saved, st
     assert replayed.state() == {key: ended[key] for key in ("level", "gauged", "river")}
 
 
+@pytest.fixture
+def accepting(monkeypatch):
+    """In the run of format 2, command 5 has a timed action, and close() applied 14 and 16."""
+    monkeypatch.setenv("LIVESTEER_REVISE", "5,14,16")
+
+
 def replay_to(last: dict, log: Path, checkpoint: dict | None = None) -> None:
     replayed = strided.Solver(checkpoint, replay=log)
     while replayed.advance() < last["step"]:
@@ -81,6 +87,23 @@ def replay_to(last: dict, log: Path, checkpoint: dict | None = None) -> None:
     assert replayed.state() == {key: last[key] for key in ("level", "gauged", "river")}
 
 
+@pytest.mark.parametrize(
+    ("checkpoint", "revise", "refusal"),
+    [
+        (None, "", "command 14 can't be repeated exactly.*close.*step 2570.*LIVESTEER_REVISE=14,16$"),
+        ("closed2.json", "", "command 16 can't be repeated exactly.*LIVESTEER_REVISE=16$"),
+        (None, "14,16", "action of command 5 can't be repeated exactly.*LIVESTEER_REVISE=5$"),
+    ],
+)
+def test_what_format_2_cannot_repeat_exactly_is_refused_first(tmp_path, monkeypatch, checkpoint, revise, refusal):
+    saved = unpack("format2.tar.gz", tmp_path) / "whole"
+    log = next(saved.glob("run/runs/*/gateway0/log-*.sqlite"))
+    monkeypatch.setenv("LIVESTEER_REVISE", revise)
+    with pytest.raises(UsageError, match=refusal):
+        strided.Solver(checkpoint and read(saved / checkpoint), replay=log).advance()
+
+
+@pytest.mark.usefixtures("accepting")
 @pytest.mark.parametrize("checkpoint", [None, "middle1.json", "closed2.json"])
 @pytest.mark.parametrize("exported", [False, True])
 def test_a_replay_of_format_2_ends_in_the_state_that_the_run_ended_in(tmp_path, checkpoint, exported):
@@ -101,6 +124,8 @@ def test_a_replay_of_format_2_ends_in_the_state_that_the_run_ended_in(tmp_path, 
 def test_a_run_of_format_2_resumes_with_its_whole_history(tmp_path, start_cluster, monkeypatch, name, checkpoint):
     saved = unpack("format2.tar.gz", tmp_path) / name
     history, last = read(saved / "history.json"), read(saved / "closed3.json")
+    if checkpoint == "middle1.json":  # From the later ones, nothing has to be repeated.
+        monkeypatch.setenv("LIVESTEER_REVISE", "5,14,16")
     assert {it[2] for it in history} == {"applied", "rejected", "failed", "skipped", "cancelled", "scheduled"}
     if (name, checkpoint) == ("whole", "published3.json") or name == "spoilt":
         history[-1][3] += strided.STRIDE  # closing applied it
@@ -118,6 +143,7 @@ def test_a_run_of_format_2_resumes_with_its_whole_history(tmp_path, start_cluste
         cluster.wait_simulation()
         records = run.history(after=0)[:-1]
         assert [[it.index, it.command.name, it.outcome.status, it.outcome.step] for it in records] == history
+    monkeypatch.setenv("LIVESTEER_REVISE", "5,14,16")
     replay_to(read(saved / f"closed{attempt}.json"), cluster.log_path)
 
 
@@ -142,11 +168,13 @@ def test_a_replay_of_format_3_ends_in_the_state_that_the_run_ended_in(tmp_path, 
     assert replayed.river["number"] != 1  # The action saw the last entry's index, and not its schedule's.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 525: that log doesn't say where in a step one ran")
-def test_a_timed_action_of_format_3_keeps_its_place_once_apply_is_given_the_time(tmp_path, monkeypatch):
+def test_a_timed_action_of_format_3_is_refused_at_the_first_step_once_apply_is_given_the_time(tmp_path, monkeypatch):
     saved, apply = unpack("format3.tar.gz", tmp_path) / "whole", Steering.apply
     monkeypatch.setattr(Steering, "apply", lambda steering, step: apply(steering, step, step / 4))
-    replay_format_3(read(saved / "closed3.json"), next(saved.glob("run/runs/*/gateway0/log-*.sqlite")), None)
+    replayed = varied.Solver(replay=next(saved.glob("run/runs/*/gateway0/log-*.sqlite")))
+    with pytest.raises(UsageError, match=r"action of command 2 can't be repeated exactly.*give it none"):
+        replayed.advance()
+    assert replayed.steering._ledger.applied == 0
 
 
 def test_a_timed_action_that_waits_in_a_checkpoint_of_format_3_still_runs_in_publish(tmp_path):
@@ -158,12 +186,14 @@ def test_a_timed_action_that_waits_in_a_checkpoint_of_format_3_still_runs_in_pub
 
 
 @pytest.mark.parametrize("checkpoint", ["closed3.json", "published3.json", "middle1.json"])
-def test_a_run_of_format_3_resumes_with_its_whole_history(tmp_path, start_cluster, checkpoint):
+def test_a_run_of_format_3_resumes_with_its_whole_history(tmp_path, start_cluster, monkeypatch, checkpoint):
     saved = unpack("format3.tar.gz", tmp_path) / "whole"
     history, last = read(saved / "history.json"), read(saved / "closed3.json")
     assert {it[2] for it in history} == {"applied", "missed", "rejected", "failed", "skipped", "scheduled"}
     if checkpoint == "published3.json":  # It lacks what closing applied, so that moves to the next step.
         history[-1][3:6] = last["step"] + 1, True, True
+    if checkpoint == "middle1.json":  # It must pass that closing.
+        monkeypatch.setenv("LIVESTEER_REVISE", "16")
     command = [sys.executable, varied.__file__, saved, checkpoint]
     cluster = start_cluster(saved / "run", nodes=1, ranks=1, command=command, resume=True, budget=1.0)
     with cluster.connect() as run:

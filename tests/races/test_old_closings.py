@@ -118,7 +118,10 @@ def test_a_new_command_comes_after_a_repeated_closing_and_spoils_no_checkpoint(b
     user = world.user("ann").ready()
     run_to(world, 30)
     _, _, closed = close_with(world, lambda: acked(world, user.send()))
-    world.launch()
+    attempt, refused = world.roles["gateway0"].log.attempt, world.launch()
+    world.until(lambda: refused.refusal, "the resume has not been refused")
+    assert "command 1 can't be repeated exactly" in refused.refusal and world.roles["gateway0"].log.attempt == attempt
+    world.launch(revise=[1])
     world.until(world.is_whole, "the run has not resumed")
     assert outcome(world, user.send()).step == closed.step + 1
     restart_ranks(world, closed)
@@ -139,7 +142,7 @@ def test_a_replay_decides_what_closing_applied_as_closing_did(boot):
     _, _, closed = close_with(world, send)
     assert [it.status for it in saved(user)] == ["applied"] * 3
     assert last_seen(world.job) == last_seen(world.replay(step)) == 5
-    assert last_seen(resume_to(world, closed, step + 5)) == last_seen(world.replay(step + 5)) == 5
+    assert last_seen(resume_to(world, closed, step + 5)) == last_seen(world.replay(step + 5, revise=[2, 3])) == 5
 
 
 def test_skipping_what_closing_applied_leaves_the_next_steps_time_alone(boot):
@@ -160,7 +163,7 @@ def test_closing_returns_its_effects_once_and_a_replay_gives_them_before_the_nex
     assert {rank.closing_effects for rank in first.ranks} == {frozenset({"applied", "dt"})}
     assert world.replay(closed.step).ranks[0].closing_effects == {"applied", "dt"}
     assert not any(resume_to(world, closed, closed.step + 3).ranks[0].effects.values())
-    assert world.replay(closed.step + 3).ranks[0].effects[closed.step] == {"applied", "dt"}
+    assert world.replay(closed.step + 3, revise=[1]).ranks[0].effects[closed.step] == {"applied", "dt"}
 
 
 def test_the_history_says_which_closings_a_resume_has_passed(boot):
@@ -173,11 +176,12 @@ def test_the_history_says_which_closings_a_resume_has_passed(boot):
     _, _, second_end = close_with(world, lambda: acked(world, user.send()))
     resume_to(world, second_end, second_end.step)
     assert [(it.closing, it.early) for it in saved(user)] == [(True, False), (False, False), (True, False)]
-    assert world.replay(second_end.step).ranks[0].closing_effects == {"applied"}
+    assert "command 1 can't be repeated exactly" in world.replay(second_end.step).refusal
+    assert world.replay(second_end.step, revise=[1]).ranks[0].closing_effects == {"applied"}
     assert [any(f"command {it}, which close() applied" in line for line in world.story) for it in (1, 3)] == [
         True,
         False,
     ]
-    assert not resume_to(world, first_end, second_end.step).ranks[0].closing_effects
+    assert not resume_to(world, first_end, second_end.step, revise=[3]).ranks[0].closing_effects
     assert [it.early for it in saved(user)] == [False, False, True]
-    assert not world.replay(second_end.step).ranks[0].closing_effects
+    assert not world.replay(second_end.step, revise=[1]).ranks[0].closing_effects

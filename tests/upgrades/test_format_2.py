@@ -92,12 +92,7 @@ def test_a_replay_that_lacks_an_applied_command_fails(tmp_path: Path, release, r
         assert replay.wait(120) or site.summary("replay") == ran
 
 
-UNMARKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 386: old logs don't say what closing applied"
-)
-
-
-@pytest.mark.parametrize("ran_under", [pytest.param("that", marks=UNMARKED), "this"])
+@pytest.mark.parametrize("ran_under", ["that", "this"])
 def test_a_replay_gives_no_step_the_effects_of_closing(tmp_path, release, ran_under):
     """What earlier releases made of a command, when this one repeats it."""
     env = release if ran_under == "that" else {}
@@ -113,8 +108,11 @@ def test_a_replay_gives_no_step_the_effects_of_closing(tmp_path, release, ran_un
 
         ran = site.summary()
         site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
-        site.start("replay", sys.executable, SOLVERS / "counted_regrids.py", "commands.sqlite", ran["step"]).wait(120)
-        assert site.summary("replay") == ran
+        replay = site.start("replay", sys.executable, SOLVERS / "counted_regrids.py", "commands.sqlite", ran["step"])
+        if ran_under == "that":  # Its log doesn't say what closing applied.
+            assert replay.wait(120) and "command 1 can't be repeated exactly" in site.output("replay")
+        else:
+            assert not replay.wait(120) and site.summary("replay") == ran
 
 
 # A run begins under release 8e7a9b2 and is resumed under this one. Its replay must end as it did.
@@ -141,7 +139,8 @@ def test_the_replay_ends_as_the_run_did(tmp_path, release, upgrades, compared):
         (site.home / "leap").write_text(str(first["step"]))
         ran = attempt("set_tide.py", "--resume")
         site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
-        site.start("replay", sys.executable, SOLVERS / "leaping_clock.py", "commands.sqlite", ran["step"]).wait(120)
+        replay = (sys.executable, SOLVERS / "leaping_clock.py", "commands.sqlite", ran["step"])
+        site.start("replay", *replay, env={"LIVESTEER_REVISE": "1" * upgrades}).wait(120)  # It has a timed action.
         assert ran["bed"] and site.summary("replay")[compared] == ran[compared]
         assert (ran["table"] == [0.1, 0.2]) == upgrades  # that release rounded nothing to the solver's float32
 

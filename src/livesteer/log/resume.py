@@ -42,6 +42,7 @@ from livesteer.wire import codec
 
 if TYPE_CHECKING:
     from livesteer.log.history import History
+    from livesteer.log.state import State
 
 NONCES_MAX = 16
 SKIPPED_MAX = 4096
@@ -83,6 +84,7 @@ async def begin_attempt(
         if progress and progress.run_id == past.run_id and may_lack:
             past = _catch_up_with(draft, past, progress)
             recovered = _make_room_for_firings(draft, progress)
+        check_old_closings(draft.state, progress, {*skip, *revise})
         fork(draft, past, progress, skip, revise, retested)
     except BadRequest:
         (draft.head, draft.saved), draft.control, draft.gap, draft.actions = before, control, None, {}
@@ -405,6 +407,23 @@ def _compare_outcomes(draft: Draft, past: Past, progress: Progress, revise: Cont
     if any(index not in own for index in lacking):
         raise _contradiction(f"neither says at which steps commands {draft.saved + 1} to {progress.index} applied")
     return news + [it for it in own.values() if it.index <= draft.saved and it.revised] + [own[it] for it in lacking]
+
+
+def check_old_closings(state: State, progress: Progress | None, accepted: Container[int]) -> None:
+    """Refuses to repeat in `apply` what an earlier release's `close()` may have applied, after the solver's work.
+
+    A command that a resume has moved or repeated so, or is about to move, has that for its history.
+    """
+    index, step = (progress.index, progress.step) if progress else (0, -1)
+    saved = [state.amend(Outcome(at, it, closing=True)) for at, it in state.old_closings.items() if at > index]
+    saved = [it for it in saved if it.status in RAN and not (it.moved or it.early or _is_by(it, step))]
+    if inexact := [it for it in saved if it.index not in accepted]:
+        raise BadRequest(
+            f"command {inexact[0].index} can't be repeated exactly: an earlier release may have applied it in close(), "
+            f"after the solver's work at step {inexact[0].step}, and it would now come before that work. Start from a "
+            "checkpoint of that step or a later one. Or accept that results may differ, with "
+            f"LIVESTEER_REVISE={','.join([str(it.index) for it in inexact])}"
+        )
 
 
 def _last_to_move(draft: Draft, past: Past, progress: Progress, skipped: frozenset[int]) -> int:

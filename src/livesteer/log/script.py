@@ -65,7 +65,8 @@ class WholeLog:
     ) -> Script:
         """What a resume from this checkpoint would be given. Raises UsageError if that would be refused.
 
-        A branch gives no `keep`. It tests its alarms anew, so their firings need not be named.
+        A branch gives no `keep`. It tests its alarms anew, so their firings need not be named. Nor need it
+        repeat old closings exactly.
         """
         entries, index = self._entries, progress.index if progress else 0
         outcomes = [self._state.amend(it) for it in self._outcomes]
@@ -81,6 +82,8 @@ class WholeLog:
             retested = firings.to_retest(draft, progress, with_outcomes(skip), orders, keep)
             skip += sorted(retested - set(skip))
             past = resume.Past(self.run_id, digest, outcomes, with_outcomes(skip))
+            if keep is not None:
+                resume.check_old_closings(self._state, progress, {*skip, *revise, *self._left_to_close()})
             resume.fork(draft, past, progress, skip, revise, retested)
         except BadRequest as error:
             raise UsageError(str(error)) from None
@@ -88,6 +91,11 @@ class WholeLog:
         draft.control = replace(draft.control, passed=self._control.passed)  # a replay is not the run's last attempt
         self._take(draft.record(0) or b"")
         return self.script(index)
+
+    def _left_to_close(self) -> list[int]:
+        """The commands of format 3 with which the run ended. A replay's own `close()` repeats those."""
+        marked = {at: step for at, step in self._state.old_closings.items() if at > self._state.unmarked}
+        return [at for at, step in marked.items() if at > self._earlier or step == self._control.last_step]
 
     def unsaved(self) -> list[Entry]:
         """Those that have no step, and aren't skipped. The run may have applied them or not."""

@@ -18,7 +18,7 @@ from msgspec import Struct
 
 from livesteer.log import forgotten, records
 from livesteer.log.records import TAG_BYTES, Control, Damaged, Decision, Record, Refusal
-from livesteer.model.entries import ALARM, RECORD, Entry, Outcome, genesis, unknown_kind
+from livesteer.model.entries import ALARM, RAN, RECORD, Entry, Outcome, genesis, unknown_kind
 from livesteer.wire.api import PIPELINE_MAX
 
 CLIENTS_MAX = 16_384
@@ -95,6 +95,8 @@ class State(Struct):
     unmarked: int = 0  # So many outcomes were saved before format 3, and so don't say whether closing gave them.
     first_old_skip: int = 0  # This is the first of the skips that were made before format 3.
     last_closing: int = 0  # This is the last entry that a `close()` applied before format 4.
+    # These entries ran in a `close()` before format 4, or in formats 1 and 2 may have. Each has its first saved step.
+    old_closings: dict[int, int] = {}
     upgraded: bool = False  # True if the log began before format 3.
     kinds: set[str] = set()  # The log's records have named these kinds.
     # It remembers dropped clients' names, as forgotten.py explains.
@@ -145,6 +147,9 @@ class State(Struct):
         self.saved = (record.gap.saved if record.gap else self.saved) + len(record.outcomes)
         if stored[0] < records.FIRM_CLOSINGS_FORMAT:
             self.last_closing = max([it.index for it in record.outcomes if it.closing], default=self.last_closing)
+            may_be_closing = self.control.sealed and stored[0] < records.MARKED_FORMAT
+            ran = [it for it in record.all_outcomes() if it.status in RAN and (it.closing or may_be_closing)]
+            self.old_closings |= {it.index: it.step or 0 for it in ran}
         self.revised.update({it.index: it for it in record.revisions})
         ran_again = any(it.index in self.actions for it in record.actions)
         for action in record.actions:

@@ -44,6 +44,7 @@ from livesteer.model.entries import (
     Outcome,
     Plan,
     Progress,
+    Script,
     client_in_log,
     genesis,
     name_of,
@@ -161,6 +162,7 @@ class Commands:
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
         self.ledger.end_script()
         self._firings = Firings(script, self.ledger)
+        self._old_timed = self._find_old_timed_actions(script)
         if self._attempt and comm.rank == 0 and (closings := self._repeats.next_closing()):
             logger.warning("%s", cannot_pass(closings))
 
@@ -229,6 +231,8 @@ class Commands:
         """
         if self._outcomes.astray or self.timeline.step > self._repeats.closing_step:
             self._outcomes.go_astray(self._outcomes.astray or cannot_pass(self._repeats.next_closing()))
+        if self._old_timed:
+            self._check_old_timed_actions()
         if self.deletions.unwritten:
             self.deletions.write()
         if self._inherited:
@@ -387,6 +391,25 @@ class Commands:
         """The schedules and series that are yet to act, by index."""
         series = {index: it.command for index, it in self._plans.running.items()}
         return {index: it for index, it in (self._schedules.waiting | series).items() if index not in but}
+
+    def _find_old_timed_actions(self, script: Script) -> list[int]:
+        """Those of formats 1 to 3 that are to be repeated. They ran in `apply` only if that was given the time."""
+        plans = {it.index: decode_command(it.body) for it in script.entries if it.index in script.actions}
+        plans |= self._schedules.waiting
+        timed = {index for index, it in plans.items() if "at_time" in it.args and not it.format} - {*script.skipped}
+        ran = [it for it in script.actions.values() if it.index in timed and it.status in RAN]
+        return sorted([it.index for it in ran if self._repeats.is_firm(it)])
+
+    def _check_old_timed_actions(self) -> None:
+        """Collective, at the first boundary. A solver that gives no time is taken to have given none then."""
+        indices, self._old_timed = self._old_timed, []
+        if is_so_anywhere(self._uncounted, not self.timeline.untimed_call):
+            self._outcomes.go_astray(
+                f"the action of command {indices[0]} can't be repeated exactly: an earlier release ran it in apply if "
+                "that was given the time, and otherwise in publish, and its log doesn't say which. Start from a "
+                "checkpoint after that action. Or, if apply had no time then, give it none. If it had, say so with "
+                f"LIVESTEER_REVISE={','.join(map(str, indices))}"
+            )
 
     def _drain(self) -> None:
         self._draining = True
