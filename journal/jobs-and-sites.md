@@ -35,7 +35,8 @@ An agent whose peers are all on its own machine used to advertise 127.0.0.1 for 
 ## A private `/dev/shm`
 
 `attach` can't refuse, since it promises that no steering process has to be running, and a missing folder looks the same. An agent can't tell either, since a node may have no ranks.
-The gateway knows that an attempt has begun and that nobody reports it. It says so only of an attempt that it saw begin, since an older one may have ended long ago.
+The gateway through which an attempt began knows that nobody reports it. Other gateways say nothing, since to them it may have ended long ago.
+Our first version watched the log's attempt, and so missed the first one, which logs nothing. If that begins before any gateway, only rank 0 warns.
 If only some nodes are hidden, the status counts their ranks, and each reply's gap names the cause.
 Passing the folder's descriptor into the container might steer it anyway, but would undo an isolation that somebody chose.
 

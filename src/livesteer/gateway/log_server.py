@@ -60,18 +60,18 @@ class LogServer:
                 await self._collect_last()
                 reached = await self._hear_out()
                 await self._recorder.weigh_checkpoint(request.progress)
-                return tree.Granted(
-                    await log.begin_attempt(
-                        request.nonce,
-                        request.progress,
-                        request.skip,
-                        request.after,
-                        reached,
-                        request.revise,
-                        request.begun,
-                        request.keep,
-                    )
+                attempt = await log.begin_attempt(
+                    request.nonce,
+                    request.progress,
+                    request.skip,
+                    request.after,
+                    reached,
+                    request.revise,
+                    request.begun,
+                    request.keep,
                 )
+                self._recorder.run_state.expect_ranks(attempt)
+                return tree.Granted(attempt)
             case tree.Seal():
                 return tree.Granted(await log.seal(request.attempt, request.step))
             case tree.Fetch():
@@ -107,6 +107,8 @@ class LogServer:
         script.holds = log.holds
         script.old_closings, script.lineage = log.old_closings, log.lineage
         started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
+        if not started and request.after > log.head:  # The first attempt asks only this, and logs nothing.
+            self._recorder.run_state.expect_ranks(1)
         return tree.Page(script, saved, log.attempt, started)
 
     async def _hear_out(self) -> int:

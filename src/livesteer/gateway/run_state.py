@@ -29,6 +29,8 @@ _SETTLING_SILENCES = 30
 _LISTENING_SILENCES = 6
 _GRACE_SILENCES = 3
 _VIEWS_KEPT = 1024
+_UNSEEN_S = 10.0
+_SHARE = "; each node needs an agent that sees the ranks' shared memory, so a container must use the host's /dev/shm"
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
     "silent": "it has fallen silent",
@@ -51,6 +53,7 @@ class RunState:
         self.attempt = 0
         self.has_stations = bool(cluster.stations)
         self.newest_attempt = 0  # This is the newest attempt that the log knows.
+        self._expected = 0, math.inf  # This attempt has begun through this gateway, and its ranks are due by this time.
         self.everyone = self.heard = 0  # Both are sets of ranks.
         self.vitals = tree.Vitals()
         self.specs: dict[str, ObjectSpec] = {}  # They are listed by their objects' names.
@@ -362,9 +365,15 @@ class RunState:
         )
         return sorted(next(filter(None, suspects), ()))
 
+    def expect_ranks(self, attempt: int) -> None:
+        self._expected = attempt, self._clock() + _UNSEEN_S
+
     def problems(self) -> list[str]:
         problems = dict.fromkeys(f"{it.node}: {it.problem}" for it in self.members if it.problem)
-        return [*problems, *self._overlap_reports.values()][:8]
+        attempt, due_at = self._expected
+        is_unseen = self.attempt < attempt == max(self.newest_attempt, 1) and self._clock() > due_at
+        unseen = [f"attempt {attempt} has begun, but no agent has found any of its ranks{_SHARE}"]
+        return [*unseen * is_unseen, *problems, *self._overlap_reports.values()][:8]
 
     def why_no_step(self) -> str:
         """For a query that has waited in vain."""
@@ -402,7 +411,7 @@ class RunState:
                 reason = member.problem if member.state == "ok" else ""
                 gaps.append(api.Gap(member.node, bits.members(ranks), reason or _REASONS[member.state], region))
         if missing:
-            gaps.append(api.Gap(None, bits.members(missing), "no agent has reported these ranks"))
+            gaps.append(api.Gap(None, bits.members(missing), f"no agent has reported these ranks{_SHARE}"))
         return gaps
 
     def cover_of(self, ranks: int, key: str, serial: int) -> int | None:
