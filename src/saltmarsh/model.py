@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Protocol
 
 import numpy as np
@@ -220,18 +220,22 @@ class Model:
         patches.note_change("level", rows)
         patches.table["built"][np.isin(patches.row, rows[(bed != old_bed).any(axis=(1, 2))])] = 1
 
-    def reset(self, region: Area) -> int:
-        """Put the level and the velocity back to their initial values. It leaves dt to be refreshed."""
+    def reset(self, region: Area, edit: Callable[[str, np.ndarray], np.ndarray] | None = None) -> int:
+        """Put the level and the velocity back to their initial values. It leaves dt to be refreshed.
+
+        A command gives its own `edit`, so that its writes can be put back.
+        """
         patches, touched = self.patches, 0
+        edit = edit or patches.edit
         for block, inside, x, y in self._cells_in(region, self._near(region)):
             if not len(rows := patches.row[block]):
                 continue
             if patches.full:
-                state = (*(patches.edit(name, rows) for name in ("level", "u", "v")), patches.fields["bed"])
+                state = (*(edit(name, rows) for name in ("level", "u", "v")), patches.fields["bed"])
                 self.coast.refill(state, rows, inside, x, y)
             else:
                 bed, surface = self.coast.terrain(*np.broadcast_arrays(x[:, None, :], y[:, :, None]))
-                level = patches.edit("level", rows)
+                level = edit("level", rows)
                 level[rows] = np.where(inside, np.maximum(surface, bed), level[rows])
             patches.note_change("level", rows)
             touched += len(block)

@@ -193,7 +193,7 @@ class Steered:
         def reset(target: livesteer.Mesh, region: Region) -> int:
             """Put the level and the velocity in a region back to their initial values."""
             with self._changing():
-                return model.reset(region)
+                return model.reset(region, target.edit)
 
         @self._water.command(cost_s=0)
         def upheaval(

@@ -83,7 +83,9 @@ class CheckedSteering(Steering):
         )
         self._ids = objects.LastingIds(findings)
         self._cell_owners = objects.CellOwners(findings, publisher._problems)
-        self._forced: set[tuple[str, str]] = set()  # The parameters that have followed a series.
+        self._forced: set[tuple[str, str]] = (
+            set()
+        )  # The parameters that each rank has read from a series by its own clock.
         self._deleted_after_saving: dict[str, int] = {}  # The step of each, by name.
         self._checked_steps = 0
 
@@ -172,7 +174,7 @@ class CheckedSteering(Steering):
             objects.check_bounds(findings, mesh)
         self._cell_owners.check(self._own(Unstructured))
         self._ids.check(self._own(Points))
-        self._forced.update([it.place for it in self._commands._plans.held.values()])
+        self._forced.update([(it.key, name) for it in self._own(Parameters) for name in it._differing])
         objects.check_parameters(findings, self._own(Parameters), self._forced)
         self._publisher.handlers.compare()
         self._checked_steps += 1
