@@ -8,5 +8,6 @@ Those commands ran after all the solver's work at step N, and clients were told 
 Either gives another state than the one that was told. Format 3 [tried both](../closing-is-recorded.md), and its replays differed ([bug 31](bug-31-told-step-changes.md), cases a and b).
 
 The refusal loses nothing, and names both cures: end an attempt at that step and save, or skip the commands. With `last=True` there is no closing.
+The manual's own loop [used to pass none](../steps-and-checkpoints.md). It now does, and `LIVESTEER_CHECK=1` fails a solver that doesn't.
 
-**Test.** `test_an_attempt_that_would_pass_a_closing_is_refused_and_each_cure_works`, in `tests/races/test_endings.py`.
+**Test.** `test_an_attempt_that_would_pass_a_closing_is_refused_and_each_cure_works`, in `tests/races/test_endings.py`. `tests/rank/boundary/test_manuals_loop.py` resumes the manual's loop past a command of its last step.

@@ -1,6 +1,6 @@
 # Bug 1414: a checkpoint between `apply` and `publish` shifts some records, or hides their step
 
-State: open
+State: fixed
 
 It is the rest of [bug 1410](bug-1410-checkpoint-before-publish-hides-a-step.md), which a model found on real processes. Release cdf9a99a has it too.
 
@@ -10,4 +10,8 @@ It is the rest of [bug 1410](bug-1410-checkpoint-before-publish-hides-a-step.md)
 
 **Tried.** It guessed that from the last two published steps, as tracks do, and the resume counted the step. That was undone. A solver that published at gaps of 3 and 4 steps got a false gap, an alarm that had missed a step, and shifted records, with no step lost.
 
-**Test.** Two cases of `test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named`, in `tests/past/test_resumed_readings.py`, are strict expected failures.
+**Fix.** The checkpoint says that its step is unpublished, and [the `publish` that follows completes it](../steps-and-checkpoints.md#a-checkpoint-before-publish). If none followed, every record counts the step as missed, provided that the solver had published all others.
+
+**Test.** `tests/past/test_early_checkpoints.py`, and `test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named`, in `tests/past/test_resumed_readings.py`.
+
+**Cost.** One more file from each rank for each such checkpoint, while a track, record or alarm is in force. So the tracks' files may take twice the room.

@@ -23,6 +23,7 @@ checkpoint's commands again. Deciding each fate before `apply` returns is the ve
 
 **A wrong turn.** The first fix settled fates in the last step's batch. That comes before the ranks compare `last`, so it brought bug 529 back in five of nine runs under a stream of writes.
 
-**The fix.** [`vouch_for_writes` is gone](../vouching-removed.md), so `checkpoint()` never waits for another rank. The table now holds only for `checkpoint(together=True)`, which says at the call itself that it is collective. Its last row is still an expected failure.
+**The fix.** [`vouch_for_writes` is gone](../vouching-removed.md), so `checkpoint()` never waits for another rank. The table now holds only for `checkpoint(together=True)`, which says at the call itself that it is collective. Its last row is still an expected failure, as for any collective that only some ranks call.
+Under `LIVESTEER_CHECK=1` that row ends the job after 20 s, with the cure.
 
 **Tests.** `tests/rank/boundary/test_parting.py` and `tests/races/test_batches_of_writes.py`.

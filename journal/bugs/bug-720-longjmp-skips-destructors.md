@@ -1,14 +1,14 @@
 # Bug 720: a call that fails in a C++ callback skips its destructors
 
-State: open
+State: fixed
 
 Found by a model, testing release cdf9a99a. A handler held a `lock_guard`, and read an argument that the client had left out. The mutex stayed locked, and the solver hung.
 
 **Cause.** An unchecked call leaves its callback by `longjmp`.
 
-**Not fixed,** since it needs new native code, which this round of fixes did not allow. No change in Python can run a destructor: only the compiler's unwinder knows them, and the jump is made in `shim.c`.
-Python could only report success in place of the error, and the handler would then go on with a variable that was never filled.
-Under `__cplusplus`, the header's macro would throw, and the header would register a function that calls each callback inside `try`.
-Until then, C++ code should define `LIVESTEER_CHECK_ERRORS`, and return from the callback itself.
+**Fix.** Each C++ file that includes the header gives the library two functions, for as long as its code is loaded. One calls a callback inside `try`, and the other throws. The library uses them in place of `longjmp`.
+Throwing from the header's macros would have missed `livesteer_given`, which fails inside the library. A single registered pair would dangle once a plugin was unloaded, so they form a list.
 
-**Test.** An expected failure in `tests/embed/test_destructors.py`.
+A callback must not be `noexcept`, or end that exception in `catch (...)`. Code that is built with `-fno-exceptions` has no destructors run, as before.
+
+**Test.** `tests/embed/test_destructors.py`.

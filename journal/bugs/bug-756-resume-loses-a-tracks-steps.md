@@ -19,8 +19,9 @@ The shares of up to 4,096 checkpoints are now kept, where it was 256, within the
 - A `duration` at a later step is a sum. Two runs can have the same sum and different parts of it before the checkpoint, so no later copy can tell. Nor can the new attempt, unless the solver is exact to the bit, which nothing shows.
 - A rank that doesn't call `checkpoint()` isn't told of it, and has folded further steps by the time that it could be.
 
-`checkpoint(together=True)`, a last checkpoint and a run of one rank put the tracks in the checkpoint itself, and have none of these.
+`checkpoint(together=True)`, a last checkpoint and a run of one rank put the tracks in the checkpoint itself, and have none of these. The manual and the examples now save that way, in Python, C and Fortran.
+[It can't be the default](../steps-and-checkpoints.md#why-tracks-dont-always-travel-in-the-checkpoint), since a solver that saves on one rank would hang.
 
-**Test.** `tests/tracks/test_mending.py`. The expected failures are `test_a_duration_survives_a_resume_from_an_old_checkpoint` there, and `test_a_checkpoint_on_one_rank_keeps_a_track`.
+**Test.** `tests/tracks/test_mending.py`. Its `test_a_duration_survives_a_resume_from_an_old_checkpoint` passes with `together`. Without, it is an expected failure, as is `test_a_checkpoint_on_one_rank_keeps_a_track`.
 
 **Cost.** Up to four stored copies of such a track. Each read of it unpacks one.
