@@ -1,6 +1,6 @@
 # Bug 945: an empty gather of a vector field has the shape (0,)
 
-State: partly fixed
+State: fixed
 
 A model found it while [testing the contracts](../contracts-testing.md). Where a region held no point, `value[:, 0]` raised, since the shape was not (0, 3).
 
@@ -9,13 +9,13 @@ A model found it while [testing the contracts](../contracts-testing.md). Where a
 
 **Fix.** Both take the shape from points outside the region.
 
-**What is left can't be fixed.** If the set has no point at all, nothing shows the components. A first attempt looked at the arrays of ranks with no rows, and found none: such a rank's functions are never called, so that a solver need not allocate anything there.
+**The rest needed a declaration,** `Field(components=3)`, which the ranks check against the array. An empty gather, `values` and `rows` then have that shape, also for an expression. If the set has no point at all, nothing shows the components. A first attempt looked at the arrays of ranks with no rows, and found none: such a rank's functions are never called, so that a solver need not allocate anything there.
 A scalar field and a vector field then make the same calls. The same holds for a solver's own view on a node with no point.
 
 A model that retested this found that stock `values` of an empty region has the shape (0,) too. It asks only the nodes near the region, often none.
 A second round was tried, which asked all nodes for any one point. The query then gave (0, 3). But a record has only one round: one of an empty region lost all of its 43 steps to a gap.
 Every empty answer would also cost a round on all nodes, and a query's shape would differ from its record's if records skipped that round. So it was dropped.
 
-**Tests.** `tests/bulk/test_empty_gathers.py`, whose empty set is expected to fail, and `tests/views/test_own_views_pieces.py`.
+**Tests.** `tests/bulk/test_empty_gathers.py`, and `tests/views/test_own_views_pieces.py`.
 
 **Cost.** One more field in a gather's manifest.

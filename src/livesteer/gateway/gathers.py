@@ -34,7 +34,7 @@ from livesteer.gateway.tallies import Tallies
 from livesteer.model.catalogue import check_key, query_key
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
-from livesteer.model.expressions import resolve
+from livesteer.model.expressions import declared_columns, resolve
 from livesteer.model.params import check
 from livesteer.views.gather import KEEP, LATE_STEPS, PIN, Offer, PinView
 from livesteer.wire import api, bulk, secure, tree
@@ -147,6 +147,9 @@ class Gathers:
         fields = spec.fields | {text: resolve(spec, text).field for text in request.fields}
         spec = msgspec.structs.replace(spec, fields=fields, defined={})
         columns = max((offer.portion.columns for offer in offers if offer.portion), default=None)
+        if spec.kind == "points" and not portions:
+            declared = [declared_columns(spec, it) for it in request.fields]
+            columns = list(map(max, columns or declared, declared))
         return bulk.Manifest(
             gather, reply.attempt, mark, spec, request.fields, region, portions, reply.missing, shared, columns
         )

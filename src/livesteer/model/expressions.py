@@ -69,6 +69,12 @@ def resolve(spec: ObjectSpec, text: Source, is_where: bool = False) -> Formula:
     return found[1]
 
 
+def declared_columns(spec: ObjectSpec, source: Source) -> tuple[int, ...]:
+    """The shape of one point's value, for an answer that has no point to show it."""
+    count = max([spec.fields[name].components for name in resolve(spec, source).stored], default=0)
+    return (count,) if count else ()
+
+
 def stored_inputs(spec: ObjectSpec, sources: Iterable[Source]) -> list[str]:
     """The stored fields that these are, or are worked out from."""
     return sorted({name for source in sources for name in resolve(spec, source).stored})

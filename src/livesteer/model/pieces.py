@@ -17,7 +17,7 @@ import numpy as np
 from livesteer import _native
 from livesteer.model import cover
 from livesteer.model.errors import UsageError
-from livesteer.model.expressions import Source, resolve
+from livesteer.model.expressions import Source, declared_columns, resolve
 from livesteer.model.grid import Grid, grid_of
 from livesteer.model.kinds import code_at
 from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows, Storage
@@ -192,7 +192,9 @@ class PointsPieces:
             values[here] = column[places[here]]
         if values is not None:
             return values
-        columns = _stored(self.spec, self.parts[0], field).shape[1:] if self.parts else ()
+        columns = (
+            _stored(self.spec, self.parts[0], field).shape[1:] if self.parts else declared_columns(self.spec, field)
+        )
         return np.empty((0, *columns), self.spec.fields[field].dtype)
 
 

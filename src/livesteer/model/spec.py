@@ -54,6 +54,7 @@ class Field(Struct, frozen=True):
     doc: str = ""
     association: str = "element"  # What each value belongs to: a cell or point, or with "vertex" a vertex.
     valid: str = ""  # In a mesh of boxes, a field that is 0 where this one has no value, as on land.
+    components: int = 0  # A point set's vector has so many. Answers with no point then have its shape too.
 
     @property
     def takes_writes(self) -> bool:

@@ -15,7 +15,7 @@ import numpy as np
 
 from livesteer.model import syntax
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import resolve
+from livesteer.model.expressions import declared_columns, resolve
 from livesteer.model.pieces import PointsPieces
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Again, Plan, Result, View
@@ -105,7 +105,7 @@ class Rows(View):
     def _present(self, spec: ObjectSpec, sheet: Sheet | None, names: list[str]) -> dict[str, Any]:
         if sheet is None:
             sheet = [np.empty((2, 0), np.int64), np.empty((spec.dim, 0)), np.empty(0, np.int64)]
-            sheet += [np.empty(0, resolve(spec, name).field.dtype) for name in names]
+            sheet += [np.empty((*declared_columns(spec, it), 0), resolve(spec, it).field.dtype) for it in names]
         _check_size(sum(array.nbytes for array in sheet))
         columns = {name: array.T for name, array in zip(names, sheet[3:], strict=True) if array.shape[:-1] != (0,)}
         return self.arrange(spec, {"id": sheet[0][0], "position": sheet[1].T, "rank": sheet[2]}, columns)
@@ -151,7 +151,7 @@ def _plan(spec: ObjectSpec, args: dict[str, Any]) -> Plan:
 
 
 def _row_bytes(spec: ObjectSpec, args: dict[str, Any]) -> int:
-    """No declaration says how many components a field has, so this is reckoned for one."""
+    """A declaration need not say how many components a field has, so this is reckoned for one."""
     return 8 * (3 + spec.dim + len(_names(spec, args)))
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import operator
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -106,6 +107,8 @@ def _checked_field(spec: ObjectSpec, key: str) -> Field:
         raise UsageError(f"{what} needs a NumPy dtype, not {field.dtype!r}") from error
     if dtype.kind not in "fiub" or not dtype.isnative:
         raise UsageError(f"{what} must hold real numbers or booleans in this machine's byte order, not {dtype}")
+    if field.components and (spec.kind != "points" or field.derive or operator.index(field.components) < 0):
+        raise UsageError(f"{what} can't have {field.components} components; only a point set's stored field has any")
     if field.expression and not _IMPORT_PATH.fullmatch(field.expression):
         earlier = list(fields)[: list(fields).index(key)]
         known = {at: it for at, it in fields.items() if at in earlier or not it.derive}

@@ -86,9 +86,10 @@ class Fielded(Steerable):
         self.static_values: dict[str, Any] = {}  # Where each static field was when it was last read.
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self.has_remote = False  # True once any field has been a `Remote`.
-        # The shapes of arrays that have fitted this table: by association, and the same sets by field.
-        self._shapes: dict[str, set[tuple[Any, ...]]] = {it.association: set() for it in self.stored.values()}
-        self._fitting = {name: self._shapes[it.association] for name, it in self.stored.items()}
+        # The shapes of arrays that have fitted this table: by kind of value, and the same sets by field.
+        kinds = {name: (it.association, it.components) for name, it in self.stored.items()}
+        self._shapes: dict[tuple[str, int], set[tuple[Any, ...]]] = {kind: set() for kind in kinds.values()}
+        self._fitting = {name: self._shapes[kind] for name, kind in kinds.items()}
         self._owned = _NO_FLAGS
         self._lone_ndim = spec.axes if spec.traits.boxes else -1  # That of one patch which is not in a stack.
         self._bindings = publisher.bindings

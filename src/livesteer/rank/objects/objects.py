@@ -270,3 +270,5 @@ class Points(Fielded):
     def _check_fit(self, field: str, array: Any) -> None:
         if not isinstance(array, np.ndarray) or array.shape[:1] != self.rows.ids.shape:
             raise self.misfit(field, f"must be an array with a row for each of the {len(self.rows.ids)} points")
+        if (count := self.stored[field].components) and array.shape[1:] != (count,):
+            raise self.misfit(field, f"has the shape {array.shape}, and is declared with {count} components")
