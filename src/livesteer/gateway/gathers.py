@@ -144,12 +144,12 @@ class Gathers:
             raise BadRequest(f"the ranks give a field of {spec.name} different numbers of columns")
         shared = self._run_state.vitals.shared
         self._counters["gathers_joined" if full else "gathers"] += 1
-        fields = spec.fields | {text: resolve(spec, text).field for text in request.fields}
-        spec = msgspec.structs.replace(spec, fields=fields, defined={})
         columns = max((offer.portion.columns for offer in offers if offer.portion), default=None)
         if spec.kind == "points" and not portions:
             declared = [declared_columns(spec, it) for it in request.fields]
             columns = list(map(max, columns or declared, declared))
+        fields = spec.fields | {text: resolve(spec, text).field for text in request.fields}
+        spec = msgspec.structs.replace(spec, fields=fields, defined={})
         return bulk.Manifest(
             gather, reply.attempt, mark, spec, request.fields, region, portions, reply.missing, shared, columns
         )
