@@ -27,7 +27,8 @@ So ranks that make different calls get an error and not a hang. Any rank's varia
 
 ## What is exact, and what is a hint
 
-A check raises only if the stated contract is surely broken, or, in one case, if a write has had no use. Where a sound solver could make the same calls, it warns once.
+A check raises only if the stated contract is broken, and warns once where a sound solver could make the same calls.
+Bug 1090's is the one exception. A solver that uses up a whole field at each step, such as a source that it then zeroes, looks just like a kept copy. It passes if it gives that field a setter.
 
 | Bug | The check | Raises or warns |
 |---|---|---|

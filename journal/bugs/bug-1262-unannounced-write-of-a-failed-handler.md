@@ -34,3 +34,5 @@ Copying only on ranks that have room would make a command's result depend on the
 **Test.** `test_what_a_failed_handler_in_c_has_written_is_put_back`, in `tests/embed/test_declarations.py`. Its case with no `livesteer_edit` is expected to fail.
 
 **Cost.** None.
+
+**[The checking mode](../checking-mode.md)** copies the fields before each handler, and raises if one was written with no `edit`. An ordinary run is unchanged. See `test_a_handler_in_c_that_writes_with_no_edit`, in `tests/rank/checking/`.

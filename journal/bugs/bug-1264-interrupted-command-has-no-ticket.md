@@ -21,3 +21,5 @@ A model found it, testing the clients. Release cdf9a99a has it too.
 **Test.** `tests/client/test_interruptions.py` failed before. Its case of asyncio's own error is expected to fail.
 
 **Cost.** None.
+
+The manual had said that any error with no ticket means that the command never applies. It now says so only of a `SteeringError`.

@@ -17,3 +17,5 @@ To be sure of each reply, every patch would have to be read for it, which is all
 
 `test_bounds_that_are_not_true_spoil_no_maximum` in `tests/rank/bindings/test_solvers_own_word.py` failed in three cases, and now passes. `tests/rank/objects/test_audits.py` has larger patches, and what is left, marked as expected to fail.
 **Cost:** a comparison for each tile that is read, and the audit's reads.
+
+**[The checking mode](../checking-mode.md)** compares every bound with every cell before each `publish`, and raises. An ordinary run is unchanged. See `test_a_bound_that_is_false_for_one_step`, in `tests/rank/checking/`.

@@ -10,3 +10,5 @@ The library is given ids, positions and fields. A solver whose points keep their
 refuse Monte Carlo moves and periodic edges, and would still miss points that are renumbered among neighbours. Such a solver must declare `ids=False`, and requests by id are then refused.
 
 `test_a_command_by_id_stays_with_its_point_when_the_ids_are_wrongly_said_to_last` in `tests/rank/bindings/test_solvers_own_word.py` is marked as expected to fail.
+
+**[The checking mode](../checking-mode.md)** warns if a point jumps a tenth of the domain in one step. An ordinary run is unchanged. See `test_ids_that_are_said_to_last`, in `tests/rank/checking/`.

@@ -42,3 +42,5 @@ again within 10 s has none until it has rested that long.
 cell can show a write there, and a field that is not declared static gets exactly that. A test that is marked as expected to fail shows it. The wire can't serve fields that steps write to, since each step would fault on every page.
 
 Only one `userfaultfd` may have a page. If MPI's has it first, there is no wire. Otherwise libfabric's common cache, by its source, goes on uncached. No such network was tried.
+
+**[The checking mode](../checking-mode.md)** raises at the first unannounced write to a shared or lent array, even of one cell. An ordinary run is unchanged. See `test_one_write_to_a_shared_array`, in `tests/rank/checking/`.

@@ -24,3 +24,5 @@ patches were dealt at random. Both refuse right programs to catch a wrong one. O
 **Tests.** The last two of `tests/views/test_outlines.py`, and the last two of `tests/races/test_one_step.py`, whose later copy and copy beside a hole are expected to fail. The script passes.
 
 **Cost.** A maximum or minimum of a region with holes takes two rounds. An agent adds up areas whenever a layout changes.
+
+**[The checking mode](../checking-mode.md)** compares all ranks' outlines at each step, and raises. An ordinary run is unchanged. See `test_a_patch_that_moves_onto_another_ranks`, in `tests/rank/checking/`.

@@ -21,3 +21,5 @@ But a model, testing it, had a moving mesh tangle, so that a centre landed deep 
 For the same reason `nonfinite` and `pieces` go by `vertex_ghost`.
 
 **Tests.** `test_a_cell_with_no_owner_or_an_inexact_copy_spoils_no_area` in `tests/rank/objects/test_cell_audit.py`. Both cases were expected to fail, and now only that with no owner is. `test_an_inexact_copy_is_found_deep_within_another_ranks_share` is expected to fail too.
+
+**[The checking mode](../checking-mode.md)** raises for an inexact copy anywhere in another rank's share, and warns of a cell that nobody owns. An ordinary run is unchanged. See `test_ghost_flags`, in `tests/rank/checking/`.

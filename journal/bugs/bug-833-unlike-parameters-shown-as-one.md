@@ -14,3 +14,5 @@ So only a meeting of all ranks for each frame could tell, which the simulation w
 **Tests.** `test_values_that_differ_between_ranks_are_not_shown_as_one` in `tests/rank/objects/test_likeness.py`. The last test there shows what is left.
 
 **Cost.** One small reduction for each object, and only when digests differ.
+
+**[The checking mode](../checking-mode.md)** compares all ranks' values at each step, and raises. An ordinary run is unchanged. See `test_parameters_that_differ_for_one_step`, in `tests/rank/checking/`.

@@ -83,9 +83,7 @@ class CheckedSteering(Steering):
         )
         self._ids = objects.LastingIds(findings)
         self._cell_owners = objects.CellOwners(findings, publisher._problems)
-        self._forced: set[tuple[str, str]] = (
-            set()
-        )  # The parameters that each rank has read from a series by its own clock.
+        self._forced: set[tuple[str, str]] = set()  # Each rank has read these parameters by its own clock.
         self._deleted_after_saving: dict[str, int] = {}  # The step of each, by name.
         self._checked_steps = 0
 
@@ -139,7 +137,8 @@ class CheckedSteering(Steering):
         findings = self._findings
         findings.meet("close")
         lacks_last = self._begun and not self._commands.is_last
-        is_failing = sys.exception() is not None  # A `finally` is closing the run, and its error must not be hidden.
+        error = sys.exception()  # If a `finally` is closing the run, its error must not be hidden.
+        is_failing = error is not None and not (isinstance(error, SystemExit) and not error.code)
         super()._end()
         if lacks_last and not is_failing:
             raise UsageError(findings.describe(Contract.LAST_STEP, f"close follows step {self.step} with no last"))
