@@ -1,6 +1,6 @@
 # Bug 1405: many or large forgotten tracks can lose their final maps
 
-State: open
+State: fixed
 
 A model found it while fixing [bug 1404](bug-1404-final-maps-lost-in-a-resume.md), of which it is the rest. Release cdf9a99a has it too.
 
@@ -11,4 +11,6 @@ A model found it while fixing [bug 1404](bug-1404-final-maps-lost-in-a-resume.md
 **Tried.** An abandoned attempt's final map was let stand once the run had repeated its steps with no skip. That passed these tests for plain resumes, and was undone. A tester, a model, got a whole map with a peak of 77 from a run whose peak was 1, after a false start with a wrong input. A skipped `forget` gave a stale map too. A wrong map is worse than a lost one.
 Raising the samples that the ranks keep was weighed and not built: every later checkpoint would carry up to 2 GB of forgotten tracks.
 
-**Test.** The cases with `held=8` in `tests/tracks/test_overtaken_reads.py` are strict expected failures. The last test there guards against the undone fix.
+**Fix.** Copies are kept by order and attempt. A rank leaves its share of a track that it lets go of on its node, until a gateway has stored it. See [what a result covers](../what-a-result-covers.md).
+
+**Test.** The cases with `held=8` in `tests/tracks/test_overtaken_reads.py`, whose last test guards against the undone fix, and the first three tests in `tests/tracks/test_lost_copies.py`.

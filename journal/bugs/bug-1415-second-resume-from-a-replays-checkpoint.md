@@ -1,6 +1,6 @@
 # Bug 1415: a second resume from a replay's checkpoint brings a skipped command's rows back
 
-State: open
+State: fixed
 
 A model found it on real processes, testing the fix of [bug 1409](bug-1409-records-keep-a-skipped-past.md), of which it is the rest. It is no regression.
 
@@ -8,6 +8,6 @@ A model found it on real processes, testing the fix of [bug 1409](bug-1409-recor
 
 **Cause.** `_last_shared` goes by the outcomes of the commands that this resume skips. By the second resume the skip is saved, and the log no longer says that the command had changed anything.
 
-**Tried.** Bug 1409's fix mends only the first resume. Nothing more was built, for lack of time. The log could keep the attempt in which each skip was saved, and cut any checkpoint that holds the skip but names an earlier attempt.
+**Fix.** The log keeps, with each skip, the last attempt that had the command and the first step that it had changed. See [what a result covers](../what-a-result-covers.md).
 
-**Test.** `test_a_second_resume_from_a_replays_checkpoint_shows_no_skipped_effect_either`, in `tests/past/test_resumed_readings.py`, is a strict expected failure.
+**Test.** `test_a_second_resume_from_a_replays_checkpoint_shows_no_skipped_effect_either`, in `tests/past/test_resumed_readings.py`.

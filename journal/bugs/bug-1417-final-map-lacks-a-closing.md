@@ -1,6 +1,6 @@
 # Bug 1417: a final map lacks a command that applied after the last `publish`
 
-State: open
+State: fixed
 
 A model found it on real processes. Release cdf9a99a has it too.
 
@@ -8,11 +8,6 @@ A model found it on real processes. Release cdf9a99a has it too.
 
 **Cause.** Tracks fold only at `publish`, and the reading of an ended run doesn't compare the map's index with the confirmed commands.
 
-**Fix.** None has been built. The reply's `index` shows what it has. Two ways were weighed:
+**Fix.** The last map of a run is compared with the commands that were confirmed after it. If one ran on an object, the map is refused without `last_kept`, and marked with it. That also covers a resume that ends before it has repeated a command. See [what a result covers](../what-a-result-covers.md).
 
-| Way | Against it |
-|---|---|
-| Mark a final map that lacks a confirmed command | Any command at the closing, even one that writes no cell, would make every final map raise `Incomplete` |
-| Fold the closing's state into the track | It is the one left to try. That step has been folded already, and a `duration` must not count it twice |
-
-**Test.** The second in `tests/past/test_last_faults.py` is a strict expected failure.
+**Test.** `test_a_final_map_that_lacks_a_command_which_close_applied_is_not_given_as_whole` and `test_the_map_of_a_resume_that_ends_before_a_confirmed_command_is_not_given_as_whole`, in `tests/past/test_last_faults.py`.

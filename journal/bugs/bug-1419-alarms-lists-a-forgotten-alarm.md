@@ -1,6 +1,6 @@
 # Bug 1419: while a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed
 
-State: tried and failed
+State: fixed
 
 A model saw it on real processes, under load. The release was not tried.
 
@@ -15,6 +15,6 @@ A model saw it on real processes, under load. The release was not tried.
 | Wait for the resume to reach those commands, as `orders()` does | A test that reads a fired alarm during a resume got `Unavailable`, as a forecaster would |
 | Leave out an alarm whose `forget` the client has seen | A model that tested it saw it hide live alarms: one set again under the same name, and one whose `forget` the resume skipped |
 
-Listing an alarm too many is the lesser fault. Left to try: choose among a name's orders in `Book.in_force`, and heed skips.
+**Fix.** The request carries what its client has seen. `Book.in_force` chooses among a name's orders by that index, and heeds skips. See [what a result covers](../what-a-result-covers.md).
 
-**Test.** The last in `tests/past/test_last_faults.py` is a strict expected failure.
+**Test.** The last two in `tests/past/test_last_faults.py`. One has both alarms that the undone fix hid.

@@ -10,17 +10,14 @@ import pytest
 
 from livesteer import Unavailable
 from livesteer.gateway.past.service import Past
-from tests.past.ponds import DEPTH, POND, Failing, Pond, end, leave_only_gateways, pour, reach, resume
+from tests.past.ponds import DEPTH, POND, SHUT, Failing, Pond, end, leave_only_gateways, pour, reach, resume
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator import test_tracks as tracks
+from tests.simulator.toy import Job
 from tests.simulator.world import World
 
 
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.parametrize("late_s", [0, pytest.param(10, marks=known("bug 1416: a recall doesn't wait for them"))])
+@pytest.mark.parametrize("late_s", [0, 10])
 def test_a_resume_on_fewer_nodes_in_an_outage_loses_no_step(late_s):
     with World(POND) as world:
         do(user := start(world), "record", "quay", *DEPTH)
@@ -38,6 +35,58 @@ def test_a_resume_on_fewer_nodes_in_an_outage_loses_no_step(late_s):
             thaw()
         reach(world, job.step + 100)
         assert not read(user).gaps
+
+
+@pytest.mark.parametrize("late_s", [0, 10])
+def test_a_middle_attempt_on_nodes_that_the_next_leaves_out_loses_no_step_and_no_firing(late_s):
+    with World(POND) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *DEPTH).step
+        do(user, "alarm", "high", *DEPTH, above=100, then=SHUT)
+        opened = pour(user, inflow=1)
+        for name in (stations := ("station0", "station1")):
+            world.kill(name)
+        world.run(0.5)
+        for nodes in (world.cluster.nodes[2:], world.cluster.nodes[:2]):
+            world.job.kill()
+            saved = world.job.checkpoints[-1]
+            world.jobs.append(job := Job(world, nodes, saved, (), False, (), ()))
+            world.until(lambda job=job, saved=saved: job.step > saved.step + 150, "no resume", 60)
+        assert world.jobs[0].step < opened.step + 101 < saved.step
+        thaws = [world.freeze("agent2")] if late_s else []
+        for name in stations:
+            world.start(name)
+        world.run(late_s)
+        for thaw in thaws:
+            thaw()
+        reach(world, (last := job.step) + 200)
+        series, [alarm] = read(user, until_step=last), alarms(user)
+        assert series.steps.tolist() == list(range(first, last + 1)) and not series.gaps
+        assert alarm.fired and job.ranks[0].pond["inflow"] == 0
+        assert late_s or (alarm.step, alarm.steps_missed) == (opened.step + 101, 0)
+
+
+def test_an_alarm_acts_on_a_step_that_only_a_late_node_holds():
+    with World(POND) as world:
+        do(user := start(world), "alarm", "high", *DEPTH, above=0.5, then=[("pond", "set", {"gate": 7.0})])
+        step = world.job.step + 60
+        for water, at in ((1, step), (0, step + 5)):
+            user.call(lambda run, water=water, at=at: run.schedule("pond", "set", {"water": water}, at_step=at))
+        world.run(0.3)
+        for name in (stations := ("station0", "station1")):
+            world.kill(name)
+        world.until(lambda: world.job.step > step + 50, "the run has stopped")
+        world.job.kill()
+        job = world.launch(world.job.checkpoints[-1], 2)
+        world.until(lambda: job.checkpoints, "no resume", 60)
+        thaw = world.freeze("agent2")
+        for name in stations:
+            world.start(name)
+        world.run(10)
+        assert not (alarm := alarms(user)[0]).fired and alarm.steps_missed
+        thaw()
+        world.run(5)
+        assert ((alarm := alarms(user)[0]).step, alarm.steps_missed, job.ranks[0].pond["gate"]) == (step, 0, 7)
 
 
 class Closing(Pond):

@@ -1,16 +1,19 @@
-"""The records, alarms and tracks that cdf9a99a stored."""
+"""The records, alarms and tracks that cdf9a99a and f1502234 stored."""
 
 from __future__ import annotations
 
 import gzip
 from pathlib import Path
 
+import pytest
+
 import livesteer
 from tests.support.deployment import deployment
 
 
-def test_the_past_of_format_4_reads_whole(tmp_path):
-    stored = Path(__file__).with_name("released") / "format4.backup.gz"
+@pytest.mark.parametrize("format", [4, 5])
+def test_the_past_of_a_released_format_reads_whole(tmp_path, format):
+    stored = Path(__file__).with_name("released") / f"format{format}.backup.gz"
     (backup := tmp_path / "backup").write_bytes(gzip.decompress(stored.read_bytes()))
     with deployment(tmp_path) as site:
         site.init("--resume", "--from", backup)

@@ -216,6 +216,25 @@ class Tracking(Trial):
         if self._loaded and user.run and self.random.random() < 0.3:
             user.process.create_task(self._use(user.run, self.random.choice(list(ORDERS))))
 
+    def count_exactly(self):
+        """Once a run has ended, just one count of a stopped track's missed steps is right. Returns how many it saw."""
+        world, stopped = self.world, 0
+        if world.job.ended:
+            self._resume()
+            self._prove_life()
+        user, orders = world.user("last").ready(), world.job.ranks[0].steering._commands.orders
+        user.call(lambda run: define(run, [it for it in ORDERS if it not in orders.live]))
+        world.run(3)
+        world.job.end()
+        world.until(lambda: world.job.ended and world.is_whole(), "no end", 60)
+        world.run(2)
+        for order in orders.live.values():
+            if order.stopped_step is not None:
+                reply = read(user, order.name, allow_partial=True)
+                check(reply, range(order.stopped_step, world.job.step + 1))
+                stopped += 1
+        return stopped
+
     async def _use(self, run, name):
         try:
             if name not in [it.name for it in await run.orders()]:
@@ -242,7 +261,7 @@ def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, fitting):
 
     if fitting:
         monkeypatch.setattr(OrdersPace, "settle", settle)
-    checked = resumed = lacking = 0
+    checked = resumed = lacking = exact = 0
     for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
         print("seed", seed)
         random = Random(seed)
@@ -250,6 +269,7 @@ def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, fitting):
         with World(shape, seed) as world:
             trial = Tracking(world, random)
             trial.run()
+            exact += trial.count_exactly() if fitting == 0.7 and not world.rolled_back else 0
         for reply in trial.replies:
             if math.isnan(reply.time):  # It was forgotten at its first step.
                 assert reply.mask.all()
@@ -263,7 +283,7 @@ def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, fitting):
                 lacking += 1
         checked += len(trial.replies)
         resumed += any(it.attempt > 1 for it in trial.replies)
-    assert checked > 100 and resumed and (lacking > 20 or fitting != 0.7)
+    assert checked > 100 and resumed and ((lacking > 20 and exact > 5) or fitting != 0.7)
 
 
 def test_a_reply_names_the_node_that_it_lacks():
@@ -432,7 +452,7 @@ def test_a_copy_from_steps_that_a_resume_has_undone_is_not_served():
         world.run(1.0)
         user.call(lambda run: run.forget("peak"))
         world.run(2.0)
-        assert "sheet/1/peak" in world.roles["gateway0"].past.copies.holdings.notes
+        assert "sheet/1.1/peak" in world.roles["gateway0"].past.copies.holdings.notes
         world.job.kill()
         world.run(1.5)
         world.launch(saved, skip=(1, 2))

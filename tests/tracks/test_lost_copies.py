@@ -6,23 +6,82 @@ from unittest.mock import patch
 
 import pytest
 
-from livesteer import BadRequest
+from livesteer import Unavailable
+from livesteer.gateway import track_copies
 from livesteer.gateway.past.bearings import Bearings
-from livesteer.tracks import shares, windows
+from livesteer.gateway.track_store import TrackStore
+from livesteer.tracks import finals, shares, windows
 from tests.past.ponds import end, reach
 from tests.simulator.test_tracks import Sea, begin, check, define, read
 from tests.simulator.world import Shape, World
 
 
-def test_a_forget_that_would_lose_a_final_map_is_refused_while_an_agent_stays_down(monkeypatch):
+async def refuse(*_):
+    raise Unavailable("the disk is full")
+
+
+def left_on_nodes(world):
+    return [it for node in world.cluster.nodes for it in world.cluster.node_dir(node).glob("final-*")]
+
+
+@pytest.mark.parametrize("ranks", [None, 3, 7])
+def test_a_final_map_waits_on_its_nodes_while_an_agent_stays_down(monkeypatch, ranks):
+    """With `ranks`, the job dies meanwhile, and so many resume it from a checkpoint that lacks the track."""
     monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
     with World(Shape(toy=Sea)) as world:
         user = begin(world, ["peak", "low"])
+        world.run(1)
         world.kill("agent1")
-        user.call(lambda run: run.forget("peak"))
-        with pytest.raises(BadRequest, match=r"final map of the track 'peak'.*not every rank is heard"):
-            user.call(lambda run: run.forget("low", timeout=10))
-        assert user.call(lambda run: run["row"].add("level", 0.0)).index == 4
+        with patch.object(TrackStore, "write", refuse):
+            for name in ("peak", "low"):
+                user.call(lambda run, name=name: run.forget(name))
+            world.start("agent1")
+            world.until(lambda: left_on_nodes(world), "the ranks have not let go")
+            world.kill("agent1")
+        world.run(5)
+        with pytest.raises(Unavailable, match="final map of the track 'peak' is not stored yet"):
+            read(user, "peak", timeout=3)
+        assert "the track 'peak'" in user.call(lambda run: run.status()).unsaved
+        assert "peak" in [it.name for it in user.call(lambda run: run.orders(forgotten=True))]
+        if ranks:
+            world.job.kill()
+            world.launch(world.job.checkpoints[-1], ranks)
+            world.run(10)
+        world.start("agent1")
+        reach(world, world.job.step + 100)
+        assert not left_on_nodes(world)
+        for name in ("peak", "low"):
+            check(read(user, name))
+
+
+def test_a_node_keeps_only_so_many_final_maps_that_nobody_stores(monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    monkeypatch.setattr(finals, "KEPT_MAX", 2)
+    with World(Shape(toy=Sea)) as world, patch.object(TrackStore, "write", refuse):
+        user = begin(world, names := ["peak", "low", "wet", "arrival"])
+        for name in names:
+            user.call(lambda run, name=name: run.forget(name))
+            world.run(0.5)
+        assert len(left_on_nodes(world)) == 2 * len(world.job.ranks)
+
+
+def test_a_final_map_outlasts_the_copies_of_many_starts_that_are_given_up(monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    monkeypatch.setattr(track_copies, "PERIOD_S", 2.0)
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, names := ["peak", "low"])
+        reach(world, 250)
+        for name in names:
+            user.call(lambda run, name=name: run.forget(name))
+        reach(world, 330)
+        newest = world.job.checkpoints[-1]
+        for checkpoint, step in [*[(None, 200)] * 6, (newest, newest.step + 20)]:
+            world.job.kill()
+            world.launch(checkpoint)
+            world.until(lambda: world.job.attempt, "no start")
+            reach(world, step)
+        check(reply := read(user, "peak"))
+        assert reply.forgotten and reply.attempt == 1
 
 
 def test_a_gateway_that_has_yet_to_hear_the_ranks_does_not_give_an_earlier_track_of_that_name():

@@ -10,7 +10,6 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from livesteer import BadRequest
 from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks
 from livesteer.tracks import windows
@@ -90,8 +89,7 @@ def forget_many_at_one_step(world):
     return before, last, {name: tracks.read(user, name).value.tolist() for name in names}
 
 
-UNPACED = pytest.mark.xfail(strict=True, raises=BadRequest, reason="bug 1405: no gateway paces those forgets")
-HELD = pytest.mark.parametrize("held", [FORGOTTEN_MAX, pytest.param(8, marks=UNPACED)])
+HELD = pytest.mark.parametrize("held", [FORGOTTEN_MAX, 8])
 
 
 @HELD

@@ -22,7 +22,7 @@ from livesteer.agent.reports import Reporter
 from livesteer.agent.slow_views import SlowViews
 from livesteer.agent.staging import Stager
 from livesteer.agent.standing import NodeStanding
-from livesteer.agent.tracks import read_band
+from livesteer.agent.tracks import offer_finals, read_band
 from livesteer.agent.wariness import Wariness
 from livesteer.budget.chime import Chime
 from livesteer.frames import board, control, life
@@ -31,7 +31,7 @@ from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.topology import leave_for_ranks
 from livesteer.model.cluster import Cluster
 from livesteer.model.lags import SLOW_S
-from livesteer.tracks import snapshot
+from livesteer.tracks import finals, snapshot
 from livesteer.tree import details
 from livesteer.tree.fanout import send_up
 from livesteer.tree.uplink import Uplink
@@ -61,6 +61,7 @@ class Agent:
         self._budget = 0.0
         self._wariness = Wariness(lambda: self._ranks.state().step_s)
         self._backlog = Backlog()
+        self._offered: list[tree.Offer] = []
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
         self._noted_at = -math.inf
         self._unnoted = False
@@ -85,6 +86,7 @@ class Agent:
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services[details.PATH] = self._details
         self.answerer.services[snapshot.READ] = partial(read_band, self.folder.path, self.frames)
+        self.answerer.services[finals.OFFERS] = partial(offer_finals, self.folder.path, self.frames)
         # The simulation's own views need not be safe in threads.
         self._own_views = SlowViews(self.answerer, self.meter, threads=1)
         self._slow_stock_views = SlowViews(self.answerer, self.meter, _SLOW_THREADS)
@@ -125,11 +127,17 @@ class Agent:
     def _opened(self, link: Link) -> None:
         if self.cluster.layout.version:  # The ranks may be older than this agent.
             leave_for_ranks(self.cluster, self.node)
-        self._wanted = None
+        self._wanted, self._offered = None, []
+        self._offer()
         self._reporter.forget()
         self._ranks.note_new_way()
         self._courier.take_over(link)
         self._look()
+
+    def _offer(self) -> None:
+        if (offers := self._backlog.offers(self.frames.attempt)) != self._offered:
+            self._offered = offers
+            self._uplink.send(tree.Offers(offers))
 
     def _take_file(self, name: str, fd: int) -> None:
         """That rank has moved to a new board and outbox."""
@@ -189,6 +197,7 @@ class Agent:
             if frames.readers and not self.meter.free:
                 self.meter.place(frames.readers)
         self._reporter.watch(now, self._bulk.problem)
+        self._offer()
 
     def _look(self, in_full: bool = False, is_rung: bool = False) -> None:
         """Catch up with the ranks."""
@@ -216,7 +225,7 @@ class Agent:
         answers = [] if is_usual else ranks.take_answers(is_rung)
         for message in answers:
             if message.serial == tree.TURN:
-                self._backlog.keep(message)
+                self._backlog.keep(message, frames.readers[0].ints[control.SIZE])
         if is_usual or answers:
             courier.note_words(frames.readers)
         if (is_usual or answers) and ranks.board:
@@ -291,6 +300,7 @@ class Agent:
             self._show_budget()
             self._box.serve(message.attempt)
             self.frames.outlive(message.attempt)
+            self._offer()
 
     def _recall(self, link: Link, recall: tree.Recall) -> None:
         for message in self._backlog.recall(recall, self.frames.attempt, self.frames.ranks):

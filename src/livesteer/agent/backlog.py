@@ -1,7 +1,7 @@
 """What a node's ranks have answered for records and alarms, kept for a gateway that has missed it.
 
 No gateway says what it has got, since that would be a message for each node and step. So all is kept, up to a limit,
-even after a resume.
+even after a resume. The agent offers what it has of earlier attempts, and a gateway recalls what its store lacks.
 """
 
 from __future__ import annotations
@@ -30,10 +30,11 @@ class _Turn(Struct, gc=False):
 class Backlog:
     def __init__(self) -> None:
         self._turns: OrderedDict[tuple[int, int], _Turn] = OrderedDict()  # by attempt and number
-        self._ranks: dict[int, int] = {}  # that have answered, by attempt
+        self._offers: dict[int, tree.Offer] = {}  # by attempt
         self._size = 0
 
-    def keep(self, answers: tree.Answers) -> None:
+    def keep(self, answers: tree.Answers, size: int) -> None:
+        """`size` is the number of ranks in the attempt."""
         if answers.answered != answers.asked:
             return
         turns, now, data = self._turns, monotonic(), bytes(answers.records[0])
@@ -42,15 +43,26 @@ class Backlog:
             self._size += turn.size
         turn.parts.append((answers.mark, answers.ranks, data))
         turn.ranks |= bits.unpack_known(answers.ranks)
-        self._ranks[answers.attempt] = self._ranks.get(answers.attempt, 0) | turn.ranks
+        if not self._ranks_of(answers.attempt) & ~turn.ranks:
+            self._offers[answers.attempt] = tree.Offer(answers.attempt, size, bits.pack(turn.ranks), key[1] + 1)
         turn.size += len(data)
         self._size += len(data)
         while turns and (self._size > KEPT_BYTES_MAX or next(iter(turns.values())).taken_at < now - KEPT_S):
-            self._size -= turns.popitem(last=False)[1].size
+            (attempt, number), turn = turns.popitem(last=False)
+            self._size -= turn.size
+            if attempt in self._offers and number + 1 >= self._offers[attempt].end:
+                del self._offers[attempt]
+
+    def offers(self, attempt: int) -> list[tree.Offer]:
+        """Of the attempts before this one."""
+        return [it for it in self._offers.values() if it.attempt < attempt]
+
+    def _ranks_of(self, attempt: int) -> int:
+        return bits.unpack_known(self._offers[attempt].ranks) if attempt in self._offers else 0
 
     def recall(self, recall: tree.Recall, attempt: int, node_ranks: bytes) -> list[tree.Answers | tree.Lacking]:
         """Each rank answers turns in order. So once all have answered one, no more of an earlier one can come."""
-        everyone = bits.unpack(node_ranks) if recall.attempt == attempt else self._ranks.get(recall.attempt, 0)
+        everyone = bits.unpack(node_ranks) if recall.attempt == attempt else self._ranks_of(recall.attempt)
         turns, first, size = self._turns, recall.first, 0
         later = ((key[1], it) for key, it in turns.items() if key[0] == recall.attempt and key[1] >= recall.first)
         whole = (number for number, it in later if not everyone & ~it.ranks)

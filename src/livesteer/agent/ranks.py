@@ -10,7 +10,7 @@ from pathlib import Path
 from time import monotonic
 
 from livesteer.agent.portions import in_portions
-from livesteer.frames import board, control, outbox
+from livesteer.frames import board, outbox
 from livesteer.frames.board import Board, LastBoundary
 from livesteer.frames.outbox import Outbox
 from livesteer.frames.reader import RankReader
@@ -21,7 +21,6 @@ from livesteer.wire import codec, tree
 
 _decode_catalogue = codec.decoder(Catalogue).decode
 _SHORT_S = 1.0
-_EARLIER_MAX = 4
 _AHEAD_MAX, _AHEAD_BYTES_MAX = 8, 1 << 20  # So many labels, each of this size, may wait in an outbox for slower ranks.
 _FRAMELESS_S = 10.0
 
@@ -44,15 +43,11 @@ class NodeRanks:
         self._catalogue = Catalogue()
         self._catalogue_word = 0
         self._before = Catalogue()  # The last that was read, in any attempt.
-        self._size = 0  # of the attempt
 
     def follow(self, attempt: int, readers: list[RankReader]) -> bool:
         """Open what these ranks have made, and give each a place. True if anything has changed."""
         if attempt != self.attempt:
             self.close()
-            if self._catalogue.held.orders:
-                earlier = (*self._before.held.earlier, (self.attempt, self._size))[-_EARLIER_MAX:]
-                self._before = self._before.holding(self._before.held.former, earlier)
             self.attempt = attempt
             self._catalogue = Catalogue()
             self._catalogue_word = 0
@@ -62,7 +57,7 @@ class NodeRanks:
                         path.unlink(missing_ok=True)
         elif len(self.outboxes) == len(readers):
             return False
-        known, self._size = len(self.outboxes), readers[0].ints[control.SIZE]
+        known = len(self.outboxes)
         for reader in readers:
             with contextlib.suppress(OSError, ValueError):  # The rank may have had no room for its outbox yet.
                 if reader.rank not in self.outboxes:

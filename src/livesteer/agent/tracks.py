@@ -8,18 +8,27 @@ from typing import Any
 
 from livesteer.agent.frames import NodeFrames
 from livesteer.model import bits
-from livesteer.tracks import snapshot
+from livesteer.tracks import finals, snapshot
 from livesteer.wire import tree
 
 
 def read_band(folder: Path, frames: NodeFrames, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
-    """It speaks only for the ranks whose snapshots are of the step and the command that are asked for, if any are."""
-    shares, ranks = [], 0
-    for rank in bits.members(bits.unpack(frames.ranks)):
-        path = snapshot.path_of(folder, ask.attempt, rank, args["track"], args["reader"])
+    """It has only the snapshots that are of the step and the command that are asked for, if any are.
+
+    A gateway waits a while for the other ranks, unless it reads final snapshots, which may be of an earlier attempt.
+    """
+    shares, attempt, track, is_final = [], args["attempt"], args["track"], args["reader"] == snapshot.FINAL
+    for rank in (
+        finals.files_in(folder).get((attempt, track), ()) if is_final else bits.members(bits.unpack(frames.ranks))
+    ):
         with contextlib.suppress(FileNotFoundError):
-            account = (share := snapshot.read(path))[0]
+            account, part, _ = snapshot.read(snapshot.path_of(folder, attempt, rank, track, args["reader"]))
             if args["step"] in (None, account.step) and args.get("index") in (None, account.index):
-                shares.append(share)
-                ranks |= 1 << rank
-    return snapshot.merged(shares, args) if shares else None, bits.pack(ranks)
+                shares.append((account, part, 1 << rank))
+    band = snapshot.merged(shares, args) if shares else None
+    return band, frames.ranks if is_final else band[2] if band else b""
+
+
+def offer_finals(folder: Path, frames: NodeFrames, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
+    finals.remove(folder, args["stored"])
+    return finals.offers_in(folder), frames.ranks

@@ -156,8 +156,6 @@ class Gateway:
                 elif caller.can_steer and defining.wants_trial(run_state, request):
                     trial = defining.time_view(run_state, self.queries.submit, caller, request)
                     self.spawn(self._submit_after(trial, caller, request, respond))
-                elif not request.object and caller.can_steer and self._track_copies.holds_up(request):
-                    self.spawn(self._submit_after(self._track_copies.make_way_for(request), caller, request, respond))
                 else:
                     self.commands.submit(caller, request, respond)
             else:

@@ -1,7 +1,8 @@
 """Keeps a copy of each track in the gateways' store, for backups, for dead runs, and for when the ranks let it go.
 
 One is made when a track is forgotten, when the run ends, and otherwise about once a minute, or less often for a large
-one. A gateway that finds a recent enough copy from another makes none.
+one. A gateway that finds a recent enough copy from another makes none. The maps that ranks have let go of
+are fetched from their nodes (tracks/finals.py), whenever the ranks' list of tracks or the nodes in reach have changed.
 """
 
 from __future__ import annotations
@@ -14,7 +15,6 @@ from livesteer.gateway.caller import Caller
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.track_store import TrackStore, version_of
 from livesteer.gateway.tracks import Tracks
-from livesteer.model.entries import FORGET, Command
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.model.orders import Order
 from livesteer.tracks import windows
@@ -28,7 +28,6 @@ _LOOK_S = 0.25
 _FETCH_S = 30.0
 _RETRY_S, _FINAL_RETRY_S = 5.0, 1.0
 _CLOSING_S = 3.0
-_OBSTACLE_S = 3.0  # A `forget` waits so long for one to pass.
 
 _Key = tuple[int, int, bool]  # an attempt, a track's index, and whether that track has had its last step
 
@@ -44,10 +43,12 @@ class TrackCopies:
         self._task: asyncio.Task[None] | None = None
         self._due_at: dict[_Key, float] = {}  # It is infinite once the final copy is stored.
         self._troubles: dict[_Key, str] = {}  # why the last try failed
+        self._trouble = ""  # It says why the nodes' offers could not be stored.
+        self._searched: object = None  # This is what `_situation` was when the nodes were last asked for their offers.
 
     def follow(self) -> None:
         """Call it when the orders may have changed."""
-        if (not self._task or self._task.done()) and windows.kept_by_ranks(self._run_state.orders):
+        if (not self._task or self._task.done()) and self._run_state.orders.revision:
             self._task = asyncio.ensure_future(self._keep_up())
 
     async def close(self) -> None:
@@ -70,32 +71,12 @@ class TrackCopies:
         run_state = self._run_state
         general = "the ranks ended without close()" if run_state.dead else ""
         general = general or ("" if run_state.is_whole else "not every rank is heard")
-        return {
+        left = [it.order for it in self._store.offered if it.attempt == run_state.attempt]
+        return {f"the track {it.name!r}": general or self._trouble for it in left} | {
             f"the track {order.name!r}": general or self._troubles.get(key, "")
             for key, order in self._kept().items()
             if self._due_at.get(key) != math.inf
         }
-
-    def holds_up(self, request: api.Submit) -> Order | None:
-        """The track with no final copy of which the ranks would let go, if this is a `forget`."""
-        run_state = self._run_state
-        if request.object or request.command != FORGET or request.void or run_state.dead or run_state.vitals.ended:
-            return None
-        orders = run_state.expected_orders().copy()
-        before = {it.index for it in windows.kept_by_ranks(orders)}
-        orders.apply(0, Command("", FORGET, {"name": str(request.args.get("name"))}), 0)
-        leaving = before - {it.index for it in windows.kept_by_ranks(orders)}
-        uncopied = [it for key, it in self._kept().items() if self._due_at.get(key) != math.inf]
-        return next((it for it in uncopied if it.index in leaving), None)
-
-    async def make_way_for(self, request: api.Submit) -> str | None:
-        """Returns why it must be refused, if it must."""
-        deadline = self._clock() + _OBSTACLE_S
-        while order := self.holds_up(request):
-            if self._clock() > deadline and (obstacle := self.unsaved().get(f"the track {order.name!r}")):
-                return f"that would lose the final map of the track {order.name!r}, which isn't saved yet: {obstacle}"
-            await asyncio.sleep(_LOOK_S / 5)
-        return None
 
     def _kept(self) -> dict[_Key, Order]:
         run_state = self._run_state
@@ -105,12 +86,24 @@ class TrackCopies:
             if run_state.published
         }
 
+    @property
+    def _situation(self) -> object:
+        run_state = self._run_state
+        return run_state.heard, run_state.dead, set(self._kept()), run_state.published and run_state.attempt
+
     async def _keep_up(self) -> None:
-        while windows.kept_by_ranks(self._run_state.orders):
+        while self._kept() or self._searched != self._situation:
             await asyncio.sleep(_LOOK_S * (1 + self._gateway))
             await self._copy_due()
 
     async def _copy_due(self) -> None:
+        if (situation := self._situation) != self._searched:
+            try:
+                await self._tracks.store_finals(self._clock() + _FETCH_S)
+                self._searched, self._trouble = situation, "a rank has not left its share"
+            except SteeringError as error:
+                self._trouble = str(error)
+                await asyncio.sleep(_FINAL_RETRY_S)
         run_state, now, orders = self._run_state, self._clock(), self._kept()
         first_at = now + PERIOD_S / 10 * (1 + self._gateway)
         self._due_at = {key: self._due_at.get(key, now if key[2] else first_at) for key in orders}
@@ -133,7 +126,7 @@ class TrackCopies:
         step = run_state.step if order.closed_step is None else order.closed_step
         step -= 0 if is_final else int(periods * PERIOD_S / (run_state.vitals.step_s or 1.0))
         wanted = version_of(run_state.attempt, max(step, order.step + (not is_final)), is_final)
-        if await self._store.version(order) >= wanted:
+        if await self._store.version(order, run_state.attempt) >= wanted:
             return
         sheet = await self._tracks.fetch(self._caller, order, api.Seen(), self._clock() + periods * _FETCH_S)
         if sheet.missing:

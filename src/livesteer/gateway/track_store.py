@@ -1,10 +1,10 @@
-"""Copies of tracks as notes in the gateways' store, by the index of the order that made each. This is a stored format.
+"""Copies of tracks as notes in the gateways' store, by their order and attempt. This is a stored format.
 
-    sheet/INDEX/NAME     all but the tiles, and which slot has those
-    part/INDEX/SLOT/N    some of the tiles, under the same version
+    sheet/INDEX.ATTEMPT/NAME     all but the tiles, and which slot has those
+    part/INDEX.ATTEMPT/SLOT/N    some of the tiles, under the same version
 
-After a resume that lost the track's earlier steps, INDEX is followed by a dot and that attempt. So the last copy from
-before then stays, to mend the track with.
+No attempt replaces another's copy, since a later resume may go on from either. In format 5 the name had no attempt, or
+that of a resume which had lost the track's earlier steps.
 
 The parts go first, into a slot that the standing copy doesn't use. So a copy that is cut short spoils nothing. A note
 with no data has been dropped. Format 4 had one note for each name, `track/NAME`, which is still read.
@@ -17,6 +17,7 @@ from functools import partial
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.gateway.past.coverage import Cover
 from livesteer.gateway.past.service import Past
@@ -24,6 +25,7 @@ from livesteer.model.entries import TRACK
 from livesteer.model.errors import Unavailable
 from livesteer.model.orders import Order
 from livesteer.past.store import Store
+from livesteer.tracks.finals import Offer
 from livesteer.tracks.mending import mend
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account, Loss
@@ -34,19 +36,20 @@ from livesteer.wire.past import Note, Parcel, Version
 
 COPIES_MAX = 64
 
-_LOSSES_MAX = 4  # copies of one track
+_ATTEMPTS_MAX = 4  # whose copies of one track are kept
 _PART_TILES = 2048  # 8 MiB
 _SHEET, _PART = "sheet/", "part/"
 _TRIES = 3
 
 
-class _Head(Struct):
+class _Head(Struct, omit_defaults=True):
     order: Order
     attempt: int
     account: Account
     ended: bool
     slot: int
     parts: int
+    key: str = ""  # It is filled in from the note's name, as `INDEX.ATTEMPT`.
 
 
 def version_of(attempt: int, step: int, is_final: bool) -> Version:
@@ -56,6 +59,7 @@ def version_of(attempt: int, step: int, is_final: bool) -> Version:
 class TrackStore:
     def __init__(self, gateway: int, past: Past) -> None:
         self._gateway, self._past, self._copies = gateway, past, past.copies
+        self.offered: list[Offer] = []  # The nodes hold these final maps, and the store does not yet.
 
     @property
     def attempt(self) -> int:
@@ -79,17 +83,19 @@ class TrackStore:
                 sheet.steps_behind = max(await self._past.bearings.owed_until(order.index) - 1 - account.step, 0)
             sheet.lacks = await self._past.coverage.first_lacking(_extent(sheet), seen)
 
-    async def version(self, order: Order) -> Version:
+    async def version(self, order: Order, attempt: int) -> Version:
         """Of the copy that a majority of the gateways hold."""
-        notes = (await self._copies.read(Store.holdings)).notes
-        own = [it for name, it in notes.items() if name.startswith(_SHEET) and _index_in(name) == order.index]
-        return max(own, default=(0, 0))
+        return (await self._copies.read(Store.holdings)).notes.get(_name_of(f"{order.index}.{attempt}", order), (0, 0))
 
     async def orders(self) -> list[Order]:
         """Those that have a copy, each as its newest copy has it."""
         heads = await self._copies.read(lambda store: [*_heads_of_format_4(store), *_heads(store)])
         heads.sort(key=lambda it: (it.attempt, it.account.step))
-        return list({it.order.index: it.order for it in heads if self._has_happened(it)}.values())
+        left = [
+            it for it in self.offered if self._past.coverage.of(Seen(it.attempt, it.order.step), Seen()) is Cover.WHOLE
+        ]
+        orders = [it.order for it in heads if self._has_happened(it)] + [it.order for it in left]
+        return list({it.index: it for it in orders}.values())
 
     async def read(self, name: str, index: int | None) -> Sheet | None:
         """With no index it is the newest track of that name, and an earlier one's copy never stands in for that."""
@@ -123,15 +129,15 @@ class TrackStore:
         return sheet
 
     async def write(self, sheet: Sheet, version: Version) -> None:
-        order, name, numbers = sheet.order, _name_of(sheet), np.flatnonzero(sheet.tiles.states)
-        before, slot = await self._past.get(name), 2 * self._gateway
+        order, key, numbers = sheet.order, f"{sheet.order.index}.{sheet.attempt}", np.flatnonzero(sheet.tiles.states)
+        before, slot = await self._past.get(name := _name_of(key, order)), 2 * self._gateway
         if before and before.version >= version:
             return
         slot += bool(before and before.data and _decode_head(before.data).slot == slot)
         starts = range(0, len(numbers), _PART_TILES)
         for number, start in enumerate(starts):
             data = await self._copies.here(partial(_pack, sheet.tiles, numbers[start : start + _PART_TILES]))
-            await self._past.put(f"{_PART}{_key_in(name)}/{slot}/{number}", version, data)
+            await self._past.put(f"{_PART}{key}/{slot}/{number}", version, data)
         head = _Head(order, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
         await self._past.put(name, version, codec.encode(head))
         await self._copies.here(_drop_unwanted)
@@ -165,22 +171,17 @@ def _also_lacks(copy: _Head, loss: Loss) -> bool:
     return bool(copy.account.missed and copy.account.lost and copy.account.lost.step >= loss.step)
 
 
-def _name_of(copy: _Head | Sheet) -> str:
-    since = f".{copy.account.lost.attempt}" if copy.account.lost else ""
-    return f"{_SHEET}{copy.order.index}{since}/{copy.order.name}"
+def _name_of(key: str, order: Order) -> str:
+    return f"{_SHEET}{key}/{order.name}"
 
 
 def _key_in(name: str) -> str:
     return name.split("/")[1]
 
 
-def _index_in(name: str) -> int:
-    return int(_key_in(name).partition(".")[0])
-
-
 def _heads(store: Store) -> list[_Head]:
     notes = [store.note(name) for name in store.filled_notes(_SHEET)]
-    return [_decode_head(it.data) for it in notes if it]
+    return [replace(_decode_head(it.data), key=_key_in(it.name)) for it in notes if it]
 
 
 def _heads_of_format_4(store: Store) -> list[_Head]:
@@ -190,9 +191,10 @@ def _heads_of_format_4(store: Store) -> list[_Head]:
 
 
 def _parts(head: _Head, store: Store) -> list[bytes] | None:
-    if not (own := store.note(_name_of(head))) or not own.data or _decode_head(own.data) != head:
+    own = store.note(_name_of(head.key, head.order))
+    if not own or not own.data or replace(_decode_head(own.data), key=head.key) != head:
         return None
-    notes = [store.note(f"{_PART}{_key_in(own.name)}/{head.slot}/{it}") for it in range(head.parts)]
+    notes = [store.note(f"{_PART}{head.key}/{head.slot}/{it}") for it in range(head.parts)]
     parts = [it.data for it in notes if it and it.version == own.version and it.data]
     return parts if len(parts) == head.parts else None
 
@@ -205,18 +207,23 @@ def _unpack(tiles: Tiles, part: bytes, _: Store) -> None:
     tiles.merge(zlib.decompress(part))
 
 
+def _most_needed(heads: list[_Head]) -> list[_Head]:
+    """From the newest first. Final maps go before the others, and so does the last copy from before each loss."""
+    last = {it.account.lost: it.key for it in reversed(heads)}
+    return sorted(heads, key=lambda it: it.order.closed_step is None and it.key not in last.values())
+
+
 def _drop_unwanted(store: Store) -> None:
     """The oldest copies beyond the limit, and the parts of those that have been replaced."""
     versions = store.holdings().notes
-    names = sorted(store.filled_notes(_SHEET), key=lambda it: (versions[it], it), reverse=True)
-    by_track: dict[int, list[str]] = {}
-    for name in names:
-        by_track.setdefault(_index_in(name), []).append(name)
-    kept = {_key_in(name) for own in list(by_track.values())[:COPIES_MAX] for name in own[:_LOSSES_MAX]}
+    names, by_track = store.filled_notes(_SHEET), dict[int, list[_Head]]()
+    for head in sorted(_heads(store), key=lambda it: (versions[_name_of(it.key, it.order)], it.key), reverse=True):
+        by_track.setdefault(head.order.index, []).append(head)
+    kept = {it.key for own in list(by_track.values())[:COPIES_MAX] for it in _most_needed(own)[:_ATTEMPTS_MAX]}
     begun = {_key_in(name): version for name, version in versions.items() if name.startswith(_SHEET)}
     unwanted = [it for it in names if _key_in(it) not in kept]
     for name in store.filled_notes(_PART):
-        head = begun.get(_key_in(name), (0, 0))
-        if versions[name] < head or (versions[name] == head and _key_in(name) not in kept):
+        newest = begun.get(_key_in(name), (0, 0))
+        if versions[name] < newest or (versions[name] == newest and _key_in(name) not in kept):
             unwanted.append(name)
     store.take(Parcel(notes=[Note(it, (versions[it][0], versions[it][1] + 1), b"") for it in unwanted]))

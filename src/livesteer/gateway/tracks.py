@@ -19,12 +19,13 @@ from livesteer.gateway.past.coverage import Cover
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.run_state import THE_RUN, RunState
 from livesteer.gateway.tallies import Tallies
-from livesteer.gateway.track_store import TrackStore
+from livesteer.gateway.track_store import TrackStore, version_of
+from livesteer.model import bits
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
 from livesteer.model.orders import Order
-from livesteer.tracks import snapshot, windows
+from livesteer.tracks import finals, snapshot, windows
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account
 from livesteer.tracks.tiles import Tiles
@@ -57,6 +58,7 @@ class Tracks:
         self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()  # Ranks keep one snapshot for us.
         self._held: dict[Sheet, asyncio.TimerHandle] = {}  # The least lately used comes first.
         self._fetching = 0  # samples
+        self._storing = asyncio.Lock()
 
     async def answer(self, caller: Caller, query: api.Query) -> api.Reply:
         asked, run_state = _read(query), self._run_state
@@ -101,6 +103,36 @@ class Tracks:
             finally:
                 self._fetching -= samples
 
+    async def store_finals(self, deadline: float) -> None:
+        """Store the maps that ranks have left on their nodes, and ack those. It raises if another try may do more."""
+        run_state, store = self._run_state, self._store
+        async with self._storing:
+            stored, store.offered = [], await self._offers([]) if run_state.published else []
+            for offer in store.offered:
+                version = version_of(offer.attempt, offer.order.closed_step or 0, True)
+                if await store.version(offer.order, offer.attempt) < version:
+                    if bits.unpack(offer.ranks).bit_count() < offer.size:
+                        continue
+                    sheet, _ = await self._collect(
+                        offer.order, offer.attempt, snapshot.FINAL, None, deadline, offer.size
+                    )
+                    if not sheet or sheet.missing:
+                        raise Unavailable(f"a node has not sent its share of the track {offer.order.name!r}")
+                    await store.write(await store.mended(sheet), version)
+                stored.append(offer.key)
+            if stored:
+                await self._offers(stored)
+                store.offered = [it for it in store.offered if it.key not in stored]
+
+    async def _offers(self, stored: list[tuple[int, int]]) -> list[finals.Offer]:
+        run_state = self._run_state
+        offers, ranks = await self._tallies.ask_nodes(
+            run_state.attempt, finals.OFFERS, {"stored": stored}, _BAND_S, True
+        )
+        if run_state.heard & ~ranks:
+            raise Unavailable("a node has not said which forgotten tracks it holds")
+        return offers or []
+
     async def _newest(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         while True:
             try:
@@ -128,9 +160,18 @@ class Tracks:
                 return await self.fetch(caller, order, seen, deadline)
         names = ", ".join([it.name for it in run_state.orders.of(TRACK)]) or "none"
         which = f"{brief(name)} of order {asked.order}" if asked.order else brief(name)
-        if self._store.is_catching_up:
-            return await self._from_store(asked, Unavailable(f"the run is catching up, and has no track {which} yet"))
-        return await self._from_store(asked, BadRequest(f"there is no track {which}; the run has {names}"))
+        with contextlib.suppress(_NotKept):
+            return await self._from_store(asked, _NotKept(which))
+        await self.store_finals(deadline)
+        if any([it.order.name == name and index in (None, it.order.index) for it in self._store.offered]):
+            lack: SteeringError = Unavailable(
+                f"the final map of the track {which} is not stored yet: a share is lacking"
+            )
+        elif self._store.is_catching_up:
+            lack = Unavailable(f"the run is catching up, and has no track {which} yet")
+        else:
+            lack = BadRequest(f"there is no track {which}; the run has {names}")
+        return await self._from_store(asked, lack)
 
     async def _ended(self, asked: api.Tracked, seen: api.Seen, deadline: float) -> Sheet | None:
         """The copy from the track's last step, if the run's ranks are gone."""
@@ -211,22 +252,26 @@ class Tracks:
         raise response.error()
 
     async def _collect(
-        self, order: Order, attempt: int, reader: int, step: int | None, deadline: float
+        self, order: Order, attempt: int, reader: int, step: int | None, deadline: float, size: int = 0
     ) -> tuple[Sheet | None, int]:
-        """With the ranks that it lacks. The first question asks for no tiles, and finds the step and the accounts."""
+        """With the ranks that it lacks. The first question asks for no tiles, and finds the step and the accounts.
+
+        Give the `size` of an attempt that may be an earlier one.
+        """
         run_state, tiles = self._run_state, Tiles(order.args["how"], order.args["shape"])
         args = {"track": order.index, "reader": reader, "step": step, "how": tiles.how, "shape": order.args["shape"]}
-        bands, accounts, heard = list(tiles.bands(_BAND_SAMPLES)), list[Account](), run_state.everyone
+        bands, accounts, args["attempt"] = list(tiles.bands(_BAND_SAMPLES)), list[Account](), attempt
+        living, heard = (run_state.attempt, (1 << size) - 1) if size else (attempt, run_state.everyone)
+        everyone = heard
 
         async def read(band: tuple[int, int]) -> int:
             wait_s = min(max((deadline - self._loop.time()) / 2, _POLL_S), _BAND_S)
-            share, ranks = await self._tallies.ask_nodes(
-                attempt, snapshot.READ, args | {"band": band}, wait_s, is_strict=True
-            )
-            if share:
-                accounts.append(msgspec.convert(share[0], Account))
-                tiles.merge(share[1])
-            return ranks
+            share, _ = await self._tallies.ask_nodes(living, snapshot.READ, args | {"band": band}, wait_s, True)
+            if not share:
+                return 0
+            accounts.append(msgspec.convert(share[0], Account))
+            tiles.merge(share[1])
+            return bits.unpack(share[2])
 
         if step is None:
             await read((0, 0))
@@ -234,12 +279,13 @@ class Tracks:
         for first in range(0, len(bands), _BANDS_AT_ONCE):
             for ranks in await asyncio.gather(*map(read, bands[first : first + _BANDS_AT_ONCE])):
                 heard &= ranks
-        lacking = run_state.everyone & ~heard
-        if not accounts or attempt != run_state.attempt:
+        lacking = everyone & ~heard
+        if not accounts or living != run_state.attempt:
             return None, run_state.everyone
         spec = run_state.specs.get(order.object, THE_RUN)
         missing = [replace(it, region=spec.domain or None) for it in run_state.gaps(lacking, spec, 0)]
-        return Sheet(order, attempt, accounts[0], tiles, missing, run_state.vitals.ended and step is None), lacking
+        has_ended = run_state.vitals.ended and reader == snapshot.AT_REST
+        return Sheet(order, attempt, accounts[0], tiles, missing, has_ended), lacking
 
     def _held_at(self, asked: api.Tracked) -> Sheet:
         name, step = asked.name, asked.at_step

@@ -21,7 +21,6 @@ class Held(Struct, frozen=True, array_like=True):
 
     orders: bytes
     former: tuple[bytes, ...] = ()  # declarations that are gone
-    earlier: tuple[tuple[int, int], ...] = ()  # attempts before this one, each with its number of ranks
 
 
 class Catalogue(Struct, frozen=True, array_like=True):
@@ -42,10 +41,10 @@ class Catalogue(Struct, frozen=True, array_like=True):
     def held(self) -> Held:
         return it if isinstance(it := self.orders[1], Held) else Held(it)
 
-    def holding(self, former: tuple[bytes, ...], earlier: tuple[tuple[int, int], ...]) -> Catalogue:
-        """Most runs have neither, and send only the orders."""
+    def holding(self, former: tuple[bytes, ...]) -> Catalogue:
+        """Most runs have no former declarations, and send only the orders."""
         revision, encoded = self.orders[0], self.held.orders
-        return replace(self, orders=(revision, Held(encoded, former, earlier) if former or earlier else encoded))
+        return replace(self, orders=(revision, Held(encoded, former) if former else encoded))
 
 
 def newest(catalogues: list[Catalogue]) -> Catalogue:
@@ -55,8 +54,7 @@ def newest(catalogues: list[Catalogue]) -> Catalogue:
     step = max([it.step for it in catalogues], default=-1)
     orders = max([it.orders for it in catalogues], key=itemgetter(0), default=(0, b""))
     return Catalogue(revision, tuple(dict.fromkeys(objects)), tuple(dict.fromkeys(deleted)), step, orders).holding(
-        tuple(dict.fromkeys([spec for it in catalogues for spec in it.held.former])),
-        tuple(sorted({attempt for it in catalogues for attempt in it.held.earlier})),
+        tuple(dict.fromkeys([spec for it in catalogues for spec in it.held.former]))
     )
 
 
@@ -64,7 +62,7 @@ def with_former(catalogue: Catalogue, before: Catalogue) -> Catalogue:
     """Adds the newest declarations that have gone, by now or `before`, of objects that the orders may name."""
     held, orders = before.held, catalogue.held.orders
     if not orders or not (gone := set(before.objects).difference(catalogue.objects)):
-        return catalogue.holding(held.former, held.earlier)
+        return catalogue.holding(held.former)
     by_key: dict[str, bytes] = {}
     for data in (*[it for it in before.objects if it in gone], *held.former):
         if msgpack.encode((spec := msgpack.decode(data, type=ObjectSpec)).name) in orders:
@@ -72,7 +70,7 @@ def with_former(catalogue: Catalogue, before: Catalogue) -> Catalogue:
     former = list(by_key.values())[:FORMER_MAX]
     while sum(map(len, former[1:])) > _FORMER_BYTES_MAX:
         former.pop()
-    return catalogue.holding(tuple(former), held.earlier)
+    return catalogue.holding(tuple(former))
 
 
 def query_key(spec: ObjectSpec) -> str:

@@ -40,6 +40,7 @@ class Station:
         self._reported = 0
         self._roster_due_at = self._report_due_at = 0.0
         self._roster_stale = self._scheduled = False
+        self._offers = tree.Offers([])
         self._uplinks: list[Uplink] = []
         self._cell_due_at = [0.0] * len(cluster.gateways)
 
@@ -125,6 +126,8 @@ class Station:
 
     def _opened(self, link: Link) -> None:
         self._feed.add_source(link)
+        if self._offers.offers:
+            link.send(self._offers)
         link.send(self._roster)
         link.send(tree.Report(self._roster.attempt, self._summaries(0, self._reported), self._children.vitals()))
 
@@ -180,6 +183,9 @@ class Station:
         roster = tree.Roster(children.attempt, children.size, children.members(), children.catalogue)
         urgent = _without_stalls(roster) != _without_stalls(before)
         self._roster_stale = False
+        if (offers := tree.Offers(children.offers())) != self._offers:
+            self._offers = offers
+            self._tell(offers)
         if not urgent and now < self._roster_due_at - 0.002:
             return
         if urgent:

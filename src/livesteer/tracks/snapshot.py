@@ -1,7 +1,8 @@
 """A rank's share of a track at one step, as a file in its node's shared memory, and the two questions about it.
 
 A rank keeps one for each gateway, which that gateway asks for at a boundary. It leaves one more, `AT_REST`, when no
-boundary is to come soon. Only the rank's own memory holds the track, so losing these loses nothing.
+boundary is to come soon. Only the rank's own memory holds the track, so losing these loses nothing. The exception
+is the `FINAL` one, which it leaves as it lets the track go (finals.py).
 """
 
 from __future__ import annotations
@@ -15,13 +16,14 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from livesteer.frames.room import FOR_REQUESTS, room_for
+from livesteer.model import bits
 from livesteer.model.entries import TRACK
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan, View
 from livesteer.tracks.tiles import BLANK, Tiles, bytes_of
 from livesteer.wire import codec
 
-AT_REST = -1  # in place of a gateway's number
+AT_REST, FINAL = -1, -2  # in place of a gateway's number
 TAKE, READ = f"{__name__}:Take", f"{__name__}:Read"
 
 _SIZE = struct.Struct("q")
@@ -58,16 +60,18 @@ class Account(Struct, array_like=True):
         return replace(self, missed=missed, failed=failed, problem=problem)
 
 
-_decode_account = codec.decoder(Account).decode
+_decode_head = codec.decoder(tuple[Account, bytes]).decode
 
 
 def path_of(folder: Path, attempt: int, rank: int, track: int, reader: int) -> Path:
-    return folder / f"track-{attempt}-{rank}-{track}-{reader}"
+    return folder / (
+        f"final-{attempt}-{rank}-{track}" if reader == FINAL else f"track-{attempt}-{rank}-{track}-{reader}"
+    )
 
 
-def write(path: Path, account: Account, tiles: Tiles) -> None:
+def write(path: Path, account: Account, tiles: Tiles, label: bytes = b"") -> None:
     """Raises OSError if shared memory is full."""
-    head, draft = codec.encode(account), path.with_name(f"draft-{path.name}")
+    head, draft = codec.encode((account, label)), path.with_name(f"draft-{path.name}")
     path.unlink(missing_ok=True)
     try:
         # The tiles that it holds are copied twice: to join them, and then into the file.
@@ -80,13 +84,14 @@ def write(path: Path, account: Account, tiles: Tiles) -> None:
         raise
 
 
-def read(path: Path) -> tuple[Account, memoryview]:
-    """With the part, of which only the pages that are used are read."""
+def read(path: Path) -> tuple[Account, memoryview, bytes]:
+    """With the part, of which only the pages that are used are read, and the label."""
     with path.open("rb") as file:
         data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
     end = len(data) - _SIZE.size
     start = end - _SIZE.unpack(data[end:])[0]
-    return _decode_account(data[start:end]), data[:start]
+    account, label = _decode_head(data[start:end])
+    return account, data[:start], label
 
 
 class Take(View):
@@ -105,17 +110,17 @@ class Take(View):
 
 
 class Read(View):
-    """Asks agents for a band of the snapshots. A partial answer is an account and a part."""
+    """Asks agents for a band of the snapshots. A partial answer is an account, a part, and the ranks in it."""
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
         if len(partials) == 1:
             return partials[0]
-        return merged([(Account(*account), part) for account, part in partials], args)
+        return merged([(Account(*account), part, bits.unpack(ranks)) for account, part, ranks in partials], args)
 
 
-def merged(shares: list[tuple[Account, Any]], args: dict[str, Any]) -> list[Any]:
-    tiles, account = Tiles(args["how"], args["shape"]), shares[0][0]
-    for theirs, part in shares:
-        account = account.beside(theirs)
+def merged(shares: list[tuple[Account, Any, int]], args: dict[str, Any]) -> list[Any]:
+    tiles, account, ranks = Tiles(args["how"], args["shape"]), shares[0][0], 0
+    for theirs, part, their_ranks in shares:
+        account, ranks = account.beside(theirs), ranks | their_ranks
         tiles.merge(part, args["band"])
-    return [astuple(account), b"".join(tiles.part())]
+    return [astuple(account), b"".join(tiles.part()), bits.pack(ranks)]

@@ -25,7 +25,7 @@ SUMMARIES_KEPT = 4
 _DROP_AFTER_SILENCES = 5
 _GREETING_S = 10.0
 _STRANGERS_MAX = 4096
-_ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat, tree.Timings))
+_ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat, tree.Timings, tree.Offers))
 _REFUSED_S = 10.0  # A child of another protocol keeps dialling, and is listed until this long after it last did.
 _NEWEST = attrgetter("newest")
 _SERIAL = attrgetter("serial")
@@ -68,6 +68,7 @@ class Child:
         self.roster = tree.Roster(0, 0, [], Catalogue())
         self.ranks = self.ranks_ok = 0
         self.vitals = tree.Vitals()
+        self.offers: list[tree.Offer] = []
         self.holdings: dict[int, Holding] = {}  # They are listed by serial, the oldest first.
         # The child's latest covers are kept both as they came and unpacked.
         self.covers: tuple[dict[str, bytes], dict[str, int]] = ({}, {})
@@ -150,6 +151,15 @@ class Children:
     def holders_of(self, attempt: int) -> list[Child]:
         """Those that may hold its answers. A resume may have left out some that had an earlier attempt's ranks."""
         return self.current if attempt == self.attempt else list(self.by_name.values())
+
+    def offers(self) -> list[tree.Offer]:
+        """What the nodes within reach hold of each earlier attempt."""
+        merged: dict[int, tree.Offer] = {}
+        for it in [it for child in self.by_name.values() if not child.silent for it in child.offers]:
+            known = merged.get(it.attempt, it)
+            ranks = bits.unpack(known.ranks) | bits.unpack(it.ranks)
+            merged[it.attempt] = replace(it, ranks=bits.pack(ranks), end=min(it.end, known.end))
+        return [merged[it] for it in sorted(merged)]
 
     @property
     def listing(self) -> list[Child]:
@@ -280,6 +290,9 @@ class Children:
         elif kind is tree.Roster:
             self.registry_bytes += link.message_bytes
             self._take_roster(child, message)
+        elif kind is tree.Offers:
+            child.offers = message.offers
+            self._owner.roster_changed(child)
         elif kind is tree.Timings:
             link.received_messages -= 1  # It rode with another.
             child.stamper.take(message)

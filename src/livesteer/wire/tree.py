@@ -317,6 +317,21 @@ class Lacking(Message):
     end: int
 
 
+class Offer(Struct, frozen=True, array_like=True):
+    """These ranks' nodes hold their answers to the turns of an attempt that is over, up to just before `end`."""
+
+    attempt: int
+    size: int  # The attempt had so many ranks.
+    ranks: bytes
+    end: int
+
+
+class Offers(Message):
+    """Sent up on each new link and at each change, by nodes with or without ranks. It replaces the one before."""
+
+    offers: list[Offer]
+
+
 class Trade(Message):
     """From another gateway, or a backup, about the recorded past. Answered by `past.Traded`, and more may follow."""
 
@@ -456,6 +471,7 @@ Upward = (
     | Answers
     | Departures
     | Lacking
+    | Offers
     | Trade
     | Want
     | Begin

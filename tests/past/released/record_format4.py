@@ -1,4 +1,7 @@
-"""Makes format4.backup.gz. Run it in an empty folder with the Python of cdf9a99a, giving it the final maps' solver."""
+"""Makes format4.backup.gz. Run it in an empty folder with the Python of cdf9a99a, giving it the final maps' solver.
+
+format5.backup.gz is what it makes with the Python of f1502234.
+"""
 
 import gzip
 import subprocess

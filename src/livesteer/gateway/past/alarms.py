@@ -138,6 +138,11 @@ class Alarms:
         await self._test()
         return [self._describe(*it, has_ended) for it in listed]
 
+    async def test_anew(self) -> None:
+        """Steps that were passed as missing may have come after all."""
+        async with self._lock:
+            self._watches = {index: it for index, it in self._watches.items() if not it.missed}
+
     def firing(self, alarm: Placed) -> dict[str, Any]:
         """What it saw, or nothing. The ranks know of it too, which counts if the log is from an older backup."""
         log, indices = self._log, self._book.firings.get(alarm.index, [])

@@ -27,8 +27,7 @@ _HELD_BYTES_MAX = 256 << 20  # of the turns that are open, and again of those th
 _TURN_BYTES = _HELD_BYTES_MAX // 4096  # what one counts as at least
 _PATIENCE_S, _PATIENCE_S_MAX = 0.25, 4.0
 _LAST_TURNS_S = 5.0  # with no turn coming
-_EARLIER_S = 1.0  # for any answer to a recall of an earlier attempt
-_RETURN_S = 2.0  # for a link that has just been lost
+RETURN_S = 2.0  # for a link that has just been lost
 _WINDOW_MIN, _WINDOW_MAX, _WINDOW_BYTES = 4, 256, 4 << 20  # of one recall
 
 
@@ -137,7 +136,7 @@ class Collector:
                     return
                 if not run_state.settled:
                     deadline = self._clock() + _LAST_TURNS_S
-                elif self._clock() > run_state.shrunk_at + _RETURN_S:
+                elif self._clock() > run_state.shrunk_at + RETURN_S:
                     return
             elif self._has_all:
                 await hear_nodes()
@@ -145,15 +144,12 @@ class Collector:
                     return
             await asyncio.sleep(_PATIENCE_S / 10)
 
-    async def take_earlier(self, attempt: int, size: int) -> None:
-        """What the nodes still hold of an attempt that is over. Call it on a collector that follows no other."""
-        self._begin(attempt, size)
-        while self._doubts or self._whole:
-            if self._doubts and self._run_state.is_whole:
-                await self._catch_up(0, _EARLIER_S)
-            else:
-                await asyncio.sleep(_PATIENCE_S)
-        self._begin(0)
+    async def take_offer(self, offer: tree.Offer) -> bool:
+        """True once each of those turns is stored or given up. Call it on a collector that follows no other attempt."""
+        if offer.attempt != self._attempt:
+            self._begin(offer.attempt, offer.size)
+        await self._catch_up(offer.end, _PATIENCE_S_MAX / 4)
+        return self.settled >= (offer.attempt, offer.end)
 
     async def keep_finishing(self) -> None:
         while await self._has_whole.wait():
@@ -184,7 +180,7 @@ class Collector:
         attempt, window = self._attempt, _WINDOW_MIN
         while attempt == self._attempt and ((first := self._advance()) < wanted or self._seeks):
             held = [it for it, _ in (*self._taken, *self._stored) if it > first]
-            end, doubts = min([first + window, *held]), self._doubts
+            end, doubts = min([first + window, *held, *[wanted] * bool(self._everyone)]), self._doubts
             self._recalls, self._recalled_bytes = self._recalls + 1, 0
             for child in self._children.holders_of(attempt):
                 child.link.send(tree.Recall(self._gateway, attempt, self._recalls, first, end - first))
@@ -207,8 +203,8 @@ class Collector:
 
     @property
     def _seeks(self) -> bool:
-        """Whether the nodes may hold turns of which nothing has come."""
-        return bool(self._doubts) and not self._is_followed
+        """Whether the nodes may hold turns of which nothing has come. An offer says where an earlier attempt's end."""
+        return bool(self._doubts) and not self._is_followed and not self._everyone
 
     @property
     def _has_all(self) -> bool:

@@ -14,10 +14,11 @@ from msgspec.structs import replace
 from livesteer.gateway.past.alarms import Alarms
 from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.book import Book, Placed
-from livesteer.gateway.past.collector import Collector
+from livesteer.gateway.past.collector import RETURN_S, Collector
 from livesteer.gateway.past.coverage import Coverage
 from livesteer.gateway.past.finishing import LEFT_OUT, Finisher
 from livesteer.gateway.recorder import Recorder
+from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import ALARM, BACKLOG_MAX, RECORD
@@ -29,7 +30,7 @@ from livesteer.past import series
 from livesteer.past.owed import Owed, Reach
 from livesteer.past.peers import Copies
 from livesteer.tree.children import Children
-from livesteer.wire import api, codec
+from livesteer.wire import api, codec, tree
 from livesteer.wire.tasks import keep_running
 
 if TYPE_CHECKING:
@@ -69,7 +70,9 @@ class Past:
             index, children, self._run_state, self.copies, finisher.finish
         )  # of earlier attempts
         self._children = children
-        self._taken: set[int] = set()  # the attempts whose last turns every node has been asked for
+        self._taken: dict[int, int] = {}  # By earlier attempt, the nodes have nothing more to give before this turn.
+        self._clock = asyncio.get_running_loop().time
+        self._cut_off_at = self._clock()  # Some ranks were last out of reach at this time.
         self._alarms: Alarms = Alarms(log, self._book, self.copies, self._settled, recorder, self.bearings)
         self.copies.is_urgent = lambda: bool(self._alarms.armed())
         self._collected = 0, 0  # The last turns have been taken from this attempt, while these ranks were heard.
@@ -103,8 +106,6 @@ class Past:
         try:
             if self._has_records:
                 await asyncio.wait_for(self.collector.take_last_turns(self._hear_nodes), _LAST_TURNS_S_MAX)
-                if self._run_state.is_whole and (self._run_state.dead or self._run_state.vitals.ended):
-                    self._taken.add(self._run_state.attempt)
         except TimeoutError:
             raise Unavailable("the gateway is still fetching the last attempt's records from the nodes") from None
         if self._tasks:
@@ -267,21 +268,27 @@ class Past:
             await asyncio.wait_for(self.copies.catch_up(), _TEND_S)
         await self.collector.keep_recalling()
 
-    def _left_behind(self) -> list[tuple[int, int]]:
-        """The attempts that a resume followed while their nodes were out of reach, each with its number of ranks."""
-        earlier = [it for it in self._children.catalogue.held.earlier if it[1] and it[0] not in self._taken]
-        return earlier and [it for it in earlier if it[0] in dict(self.bearings.lineage)]
+    def _offers(self) -> list[tree.Offer]:
+        """The earlier attempts of which every rank's node is within reach, and that have yet to be recalled."""
+        whole = [it for it in self._children.offers() if bits.unpack(it.ranks).bit_count() == it.size]
+        return [it for it in whole if it.end > self._taken.get(it.attempt, 0) and it.attempt < self._run_state.attempt]
 
     def _settled(self) -> tuple[int, int]:
-        """An attempt and a turn, before which nothing more will be added to the store."""
-        return min([self.collector.settled, *[(attempt, 0) for attempt, _ in self._left_behind()]])
+        """An attempt and a turn, before which alarms wait for nothing more. After an outage, offers may yet come."""
+        offered, is_early = {it.attempt for it in self._offers()}, self._clock() < self._cut_off_at + RETURN_S
+        earlier = [at for at, _ in self.bearings.lineage[:-1] if at in offered or (is_early and at not in self._taken)]
+        return min([self.collector.settled, *[(attempt, 0) for attempt in earlier]])
 
     async def _recall_earlier(self) -> None:
         while True:
             await asyncio.sleep(_LOOK_S)
-            for attempt, size in self._left_behind() if self._has_records else ():
-                await self.leftovers.take_earlier(attempt, size)
-                self._taken.add(attempt)
+            if not self._run_state.is_whole:
+                self._cut_off_at = self._clock()
+                continue
+            for it in self._offers() if self._has_records else ():
+                if await self.leftovers.take_offer(it):
+                    self._taken[it.attempt] = it.end
+                    await self._alarms.test_anew()
 
     async def _keep_bearings(self) -> None:
         run_state = self._run_state

@@ -10,6 +10,7 @@ A patch that moves takes nothing along, since shares merge in any order. The ran
 from __future__ import annotations
 
 import contextlib
+import logging
 import os
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -28,7 +29,7 @@ from livesteer.rank.orders import saved_tracks
 from livesteer.rank.orders.duties import Duty, Mark, PiecesOf
 from livesteer.rank.orders.sampler import Sampler, samplers_of
 from livesteer.rank.orders.track import Track, homes_of
-from livesteer.tracks import snapshot, windows
+from livesteer.tracks import finals, snapshot, windows
 from livesteer.tracks.shares import Shelf
 from livesteer.tracks.snapshot import Account, Loss
 from livesteer.tracks.tiles import FRESH, USED, bytes_of
@@ -39,6 +40,7 @@ if TYPE_CHECKING:
 
 _SWEEP_STEPS = 256
 _STRAYS_MIN = 64  # So many tiles are not worth a meeting.
+logger = logging.getLogger(__name__)
 
 
 class Tracks(Duty):
@@ -60,7 +62,12 @@ class Tracks(Duty):
             saved_tracks.deal_out(self.comm, self._shelf, saved, later_shares, self._kept)
 
     def follow(self) -> bool:
-        self._kept = {it.index: self._kept.get(it.index) or Track(it) for it in windows.kept_by_ranks(self.orders)}
+        before = self._kept
+        self._kept = {it.index: before.get(it.index) or Track(it) for it in windows.kept_by_ranks(self.orders)}
+        for order in [it for it in (*self.orders.live.values(), *self.orders.ended.values()) if it.index in before]:
+            before[order.index].order = order
+        for index in sorted(before.keys() - self._kept.keys()):
+            self._leave_final(before[index])
         self.orders.let_go(
             [key for key, it in self.orders.ended.items() if it.kind == TRACK and it.index not in self._kept]
         )
@@ -111,6 +118,25 @@ class Tracks(Duty):
         except OSError as error:
             raise BadRequest(f"rank {self.comm.rank} can't copy the track to shared memory: {error.strerror}") from None
         return track.account.step
+
+    def _leave_final(self, track: Track) -> None:
+        """No gateway may have copied it yet. If the registry has dropped its order too, it ends after its last step."""
+        if not (node := self._node):
+            return
+        order = track.order if track.order.ended_step else replace(track.order, ended_step=track.account.step + 1)
+        path = snapshot.path_of(node.folder, node.attempt, self.comm.rank, order.index, snapshot.FINAL)
+        try:
+            snapshot.write(
+                path, track.account, track.tiles, codec.encode(finals.Offer(node.attempt, order, self.comm.size))
+            )
+            finals.make_room(node.folder)
+        except OSError as error:
+            logger.warning(
+                "rank %d can't leave the forgotten track %r in shared memory: %s",
+                self.comm.rank,
+                order.name,
+                error.strerror,
+            )
 
     def rest(self) -> None:
         for index in self._kept:

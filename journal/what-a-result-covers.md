@@ -1,0 +1,51 @@
+# What a stored result covers
+
+Seven bugs had one cause. Queries pass one gate, `Confirmed`, but tracks, records and lists each decided for themselves what their stored results were good for, in five places. Each new path forgot a case. Models found the bugs, and every one had a failing test or script before this change.
+
+## One test on the way out
+
+`gateway/past/coverage.py` compares a result's attempt, step and index with the log, and says *whole*, *behind* or *of another past*. A gateway's held maps, its stored copies and its lists of orders all ask it. A series is read along the same lineage, and names its gaps.
+
+The last map of a run that is over is also compared with the commands that were confirmed after it. If one of them may have changed an object, the map is refused without `last_kept`, and marked with it.
+
+| Which commands count | Result |
+|---|---|
+| Only those for the tracked object | A handler or a reaction of any object can write any field. It misses [bug 1417](bugs/bug-1417-final-map-lacks-a-closing.md)'s test, whose command sets a parameter |
+| All | A `forget` or a `pause` after the last step would spoil every final map |
+| **All that ran on an object** | Chosen. A scheduled action counts by the step at which it ran, since its index is older than the map's |
+| None, and fold the closing into the track | That step has been folded already, and a `duration` would count it twice. It does nothing for a resume that ends early |
+
+A list shows the run as far as it has come, or as far as its reader has seen, if that is further. `alarms()` gets that by choosing among a name's orders by index, and it leaves out an entry that is being skipped. So it neither waits nor hides a live alarm, as the two earlier tries at [bug 1419](bugs/bug-1419-alarms-lists-a-forgotten-alarm.md) did.
+
+## The log says where a past ends
+
+A skip is now logged with the last attempt that had the command, and the first step that the command had changed (`Control.undoing`). Once the skip is saved, those attempts hold only for the steps before that one. Before, a resume worked this out from outcomes that the skip then erased ([bug 1415](bugs/bug-1415-second-resume-from-a-replays-checkpoint.md)), and a branch had a second rule of its own. A log of format 5 keeps its branch's one pair, which is read in the same way.
+
+A command that `close()` applied came after its step's `publish`, so that step's rows stay. The first draft of the rule would have hidden them.
+
+## Nothing is replaced or let go until it is stored
+
+**Copies** of a track are named by order and attempt, so a start that is given up replaces nothing. Four are kept for each track. Final maps go first among those, with the last copy from before a checkpoint's shares were lost.
+
+**Forgotten tracks.** A rank that lets one go leaves its share on its node, labelled with the order. The agent offers those until a gateway has stored them and says so ([bug 1405](bugs/bug-1405-large-tracks-forgotten-together.md)).
+
+| Option | Against it |
+|---|---|
+| A gateway holds a `forget` back, as before | It can't pace another gateway or a resume, and it refused a sound `forget` while an agent was down |
+| The ranks keep all until a ballot says that it is stored | Every checkpoint meanwhile carries up to 2 GB, and every ballot a word more |
+| Write the share at each `forget` | Each `forget` would copy its track, though the ranks still hold it |
+| **Write it when the ranks let go** | Chosen. A run that forgets under 33 small tracks never writes one |
+
+**Records.** An agent says which earlier attempts it holds, for which ranks, and up to which turn. It says so on each new link, whether it has ranks now or not. A gateway recalls an attempt once all its ranks are offered, and goes on until it has reached that turn. The recall that gave up after one second is gone ([bug 1416](bugs/bug-1416-left-out-node-is-not-recalled.md)). The gateway's store is the ack: it asks only for turns that it lacks.
+
+An alarm can't wait for a node that may never come back. It waits two seconds after an outage for offers, and then counts the steps as missed. If they come later it is tested anew, and acts late.
+
+**No gap is filled from another attempt.** Two resumes can have the same log and other values, as after a corrected input. One such fill gave a peak of 77 for a run whose peak was 1. `series(attempt=)` reads the abandoned attempt, and says which it is ([bug 1413](bugs/bug-1413-resume-hides-rows-that-were-shown.md)).
+
+## What can still be lost
+
+Each of these is named to the reader, as a gap or as an error.
+
+- A node holds its answers for ten minutes or 64 MiB, in its agent's memory.
+- A share that was left on a node is lost with that node's shared memory, and when 64 newer ones wait behind it. A node that a resume leaves out is not asked for its shares. This takes a track that the ranks let go of before any gateway had stored it.
+- Four starts from old checkpoints that each pass a track's `forget` push out the first attempt's final map.
