@@ -126,7 +126,7 @@ def init(
             keeps_etcd = not source and bool(old.log.endpoints) and old.log.endpoints == cluster.log.endpoints
             move.check(keeps_etcd)
             if not source:
-                home.check_is_newest(folder, old, moves=host_code(old, 0) != host_code(cluster, 0))
+                home.check_is_newest(folder, old, doubts_unused=host_code(old, 0) != host_code(cluster, 0))
         cluster = restored(source, folder, old, cluster, remains, accept_loss) if source and remains else cluster
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")

@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import os
 import secrets
+import socket
 import tempfile
 import time
 from contextlib import suppress
@@ -99,7 +100,7 @@ def run_folder(folder: Path, cluster: Cluster, data: Path | None = None) -> Path
 
 
 def write_cluster(folder: Path, cluster: Cluster) -> None:
-    path = os.fsencode(folder.resolve()).decode(errors="replace")
+    path = f"{socket.gethostname()}:{os.fsencode(folder.resolve()).decode(errors='replace')}"
     write_json(folder / FILE_NAME, msgspec.structs.replace(cluster, home=folder.stat().st_ino, written_in=path))
 
 

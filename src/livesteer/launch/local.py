@@ -164,7 +164,7 @@ class LocalCluster:
         self._claims.folder(private_folder(self.folder))
         saved = load_saved(self.folder, self.run_id) if self.resume else None
         if saved:
-            check_is_newest(self.folder, saved.cluster, moves=False)
+            check_is_newest(self.folder, saved.cluster, doubts_unused=False)
         self.cluster = self._plan(saved.cluster if saved else None)
         self.connection.unlink(missing_ok=True)
         process_list.clear(self.folder)

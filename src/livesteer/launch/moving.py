@@ -141,14 +141,13 @@ def laid_out_after(earlier: Iterable[Cluster], new: Cluster) -> Cluster:
 def adopt_log(folder: Path, cluster: Cluster, data: Path | None) -> str:
     """Makes a lone gateway's log here the home. Returns what to tell the operator, if anything has changed."""
     log, mark = home.log_of(folder, cluster, data), marks.mark_in(folder, cluster.log_id, 0)
-    has_moved = marks.is_left_behind(cluster, 0, mark) or home.has_moved(log, cluster)
-    if cluster.log.endpoints or not (has_moved or home.is_copy(folder, cluster, data and log)):
-        return ""
+    with suppress(UsageError):
+        home.check_is_newest(folder, cluster, data=data)
+        if cluster.log.endpoints or not (home.has_moved(log, cluster) or home.is_copy(folder, cluster, data and log)):
+            return ""
     if asyncio.run(ask_gateways(cluster, [mark]))[0] is not None:
-        raise UsageError(f"the run's gateway is serving at {cluster.gateways[0].tree}; end it first")
-    if not log.exists() and data:
-        raise UsageError(f"there is no {log}; give the gateway's --data, on its machine")
-    if not log.exists():  # It is on the gateway's own disk, and the marks will show whether that is the newest.
+        raise UsageError(f"the run's gateway is serving at {cluster.gateways[0].tree}, so there is nothing to adopt")
+    if mark.exists() and not (data or log.exists()):  # The log is on the gateway's disk, and these marks will guard it.
         marks.name_host([mark], marks.host_code(cluster, 0))
         return ""
     asyncio.run(home.adopt(log, folder, cluster))

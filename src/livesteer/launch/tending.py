@@ -268,8 +268,10 @@ class Tender:
                 self._losses.passed_over.remove(spare)
             with Claims() as claims:
                 claims.folder(self._folder)
-                if topology.has_lone_gateway(self._cluster, host):  # Only a spare is known to have had this folder.
-                    home.check_is_newest(self._folder, self._cluster, moves=host not in self._heirs.values())
+                is_heir = host in self._heirs.values()  # A spare has this folder.
+                if topology.has_lone_gateway(self._cluster, host) and not is_heir:
+                    # A gateway may be lost before it starts, and then nobody is there to say so.
+                    home.check_is_newest(self._folder, self._cluster, doubts_unused=False)
                 await topology.replace_host(self._folder, host, spare, with_node=with_node)
             self._cluster = load_cluster(self._folder)
         except (SteeringError, OSError) as error:

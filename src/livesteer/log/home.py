@@ -51,6 +51,8 @@ class Place(Struct, frozen=True):
         return Path(os.fsdecode(self.paths[0]))
 
     def is_at(self, folder: Path) -> bool:
+        if not folder.exists():
+            return False
         has_inode = folder.stat().st_ino == self.inode
         if os.path.exists(self.path):
             return self.path.samefile(folder) and (has_inode or self.machine in ("", socket.gethostname()))
@@ -94,8 +96,9 @@ class Found(NamedTuple):
         assert self.home
         log, there = self.way[0].path, self.home.folder.path
         if self.state is Is.UNKNOWN:
+            machine = self.home.data.machine and f" on {self.home.data.machine}"
             return (
-                f"the command log's home is {self.home.data.path} on {self.home.data.machine}, which can't be read "
+                f"the command log's home is {self.home.data.path}{machine}, which can't be read "
                 f"from here, so {log} may be an old copy. If the run has gone on there, go on from there. If this is "
                 "the newest copy, or the same folder under another path, run `livesteer adopt`, and start again"
             )
@@ -118,28 +121,33 @@ def log_of(folder: Path, cluster: Cluster, data: Path | None = None) -> Path:
 
 def find(log: Path, folder: Path, cluster: Cluster) -> Found:
     """It changes nothing. A damaged file passes for the home, so that whoever opens it names the damage."""
-    if not ((own := _read(log := log.resolve())) and log.parent.exists()):
+    if not (own := _read(log := log.resolve())):
         return Found(Is.HOME, [])
-    way = [own if own.home else own._replace(home=_first_home(folder, cluster))]
-    state = Is.HOME
+    is_marked = _is_marked(folder, cluster)
+    way, state = [own if own.home or is_marked else own._replace(home=_first_home(folder, cluster))], Is.HOME
     while (home := way[-1].home) and not home.data.is_at(log.parent):
-        if len(way) > 1 and way[-1].path.exists() and home.data.is_at(way[-1].path.parent):
+        if way[1:] and home.data.is_at(way[-1].path.parent):
             state = Is.LEVEL
             break
         path = log_path(cluster, home.data.path).resolve()
-        is_unused = not (own.home or way[1:] or marks.read_marks(marks.marks_in(home.folder.path, cluster)))
-        other = _read(path) if path.exists() or is_unused else None
+        is_first = not (own.home or way[1:]) and _cluster_in(home.folder.path, cluster)
+        is_yet_to_begin = is_first and not _is_marked(home.folder.path, cluster)
+        other = _read(path) if path.exists() or is_yet_to_begin else None
         if not other or path in [it.path for it in way]:
-            # Only format 6 can refuse this, and only if the folder's own marks don't vouch for a --data that has moved.
-            is_vouched = home.folder.is_at(folder) and marks.read_marks(marks.marks_in(folder, cluster))
-            state = Is.HOME if is_vouched or not way[-1].stored else Is.UNKNOWN
+            only_data_moved = is_marked and home.folder.is_at(folder)  # Those marks show whether this file is behind.
+            is_of_old_format = own.home and not way[-1].stored
+            state = Is.HOME if only_data_moved or is_of_old_format else Is.UNKNOWN
             break
         way.append(other)
         state = Is.HOME if other.home else Is.LEVEL
     found = Found(state, way)
-    if any(not _holds(own, it) for it in way[1:]) or _has_newer_layout(found, folder, cluster):
+    if any(not _holds(own, it) for it in way[1:]) or _has_newer_layout(found, cluster):
         return found._replace(state=Is.BEHIND)
     return found
+
+
+def _is_marked(folder: Path, cluster: Cluster) -> bool:
+    return bool(marks.read_marks(marks.marks_in(folder, cluster)))
 
 
 def _read(log: Path) -> _File | None:
@@ -162,13 +170,23 @@ def _implied(log: Path, folder: Path) -> Home:
 
 
 def _first_home(folder: Path, cluster: Cluster) -> Home | None:
-    """For a log that nobody has written, since the folder may have been copied before the run began."""
-    first = Path(cluster.written_in)
-    with suppress(UsageError, OSError):
-        if cluster.written_in and load_cluster(first).run_id == cluster.run_id:
-            log, is_marked = log_of(first, cluster), marks.read_marks(marks.marks_in(first, cluster))
-            if not first.samefile(folder) or (log.exists() and not is_marked):  # Its own marks guard a folder.
-                return _implied(log, first)
+    """For a log that nobody has written, since the folder may have been copied before the run began.
+
+    A copy for another machine can't reach the first folder, and is the home. On the same machine, that folder may have
+    been used and then renamed.
+    """
+    machine, _, path = cluster.written_in.partition(":")
+    log = log_of(first := Path(path), cluster)
+    if path and _cluster_in(first, cluster):
+        return _implied(log, first) if log.exists() or not first.samefile(folder) else None
+    return _implied(log, first) if machine == socket.gethostname() and marks.is_unused_copy(folder, cluster) else None
+
+
+def _cluster_in(folder: Path, cluster: Cluster) -> Cluster | None:
+    """That folder's, if it can be read and holds the same run."""
+    with suppress(UsageError):
+        if (theirs := load_cluster(folder)).run_id == cluster.run_id:
+            return theirs
     return None
 
 
@@ -180,14 +198,11 @@ def _holds(own: _File, other: _File) -> bool:
         return record_in(database, position) == record
 
 
-def _has_newer_layout(found: Found, folder: Path, cluster: Cluster) -> bool:
+def _has_newer_layout(found: Found, cluster: Cluster) -> bool:
     """Whether the home's folder has had a restore, a move or a replacement that this copy lacks."""
-    with suppress(UsageError, OSError):
-        if found.state is Is.LEVEL and found.home and not found.home.folder.path.samefile(folder):
-            theirs = load_cluster(found.home.folder.path)
-            ours, newest = [(it.layout.generation, it.layout.version) for it in (cluster, theirs)]
-            return theirs.run_id == cluster.run_id and newest > ours
-    return False
+    theirs = found.state is Is.LEVEL and found.home and _cluster_in(found.home.folder.path, cluster)
+    ages = [(it.layout.generation, it.layout.version) for it in (cluster, theirs or cluster)]
+    return ages[1] > ages[0]
 
 
 def is_copy(folder: Path, cluster: Cluster, log: Path | None = None) -> bool:
@@ -203,11 +218,8 @@ def folder_of_home(folder: Path, cluster: Cluster) -> Path | None:
     """The folder in which the run last went on, if that is another one, can be read, and still holds the run."""
     home = None if cluster.log.endpoints else find(log_of(folder, cluster), folder, cluster).home
     marked = {it.data_root.parent for it in marks.read_marks(marks.marks_in(folder, cluster)).values()}
-    for other in [home.folder.path] if home else sorted(marked):
-        with suppress(UsageError):
-            if load_cluster(other).run_id == cluster.run_id and not other.samefile(folder):
-                return other
-    return None
+    others = [home.folder.path] if home else sorted(marked)
+    return next((it for it in others if _cluster_in(it, cluster) and not it.samefile(folder)), None)
 
 
 def has_moved(log: Path, cluster: Cluster) -> bool:
@@ -222,16 +234,23 @@ def why_moved(log: Path, cluster: Cluster) -> str:
     )
 
 
-def check_is_newest(folder: Path, cluster: Cluster, moves: bool = True, data: Path | None = None) -> None:
-    """For a tool that goes on with this folder's log, and perhaps `moves` its gateway to another host."""
+def check_is_newest(folder: Path, cluster: Cluster, doubts_unused: bool = True, data: Path | None = None) -> None:
+    """For a tool that goes on with this folder's log.
+
+    One that gives the gateway another host `doubts_unused`: if none has started here, it may have run in a copy.
+    """
     if cluster.log.endpoints:
         return
     found = find(log := log_of(folder, cluster, data), folder, cluster)
-    if found.state in (Is.BEHIND, Is.UNKNOWN) and not _is_promised(found, cluster):
+    if found.state in (Is.BEHIND, Is.UNKNOWN):
         raise UsageError(found.why_not_home)
     witness = marks.mark_beside(log.resolve()) if log.exists() else marks.mark_in(folder, cluster.log_id, 0)
-    names_host = any(it.host for it in marks.read_marks([witness]).values())
-    if moves and names_host and marks.is_left_behind(cluster, 0, witness):
+    if log.exists() or witness.exists():  # Marks of formats 1 to 4 name no host.
+        names_host = any(it.host for it in marks.read_marks([witness]).values())
+        may_run_elsewhere = names_host and marks.is_left_behind(cluster, 0, witness)
+    else:
+        may_run_elsewhere = doubts_unused or (found.state is Is.HOME and marks.is_unused_copy(folder, cluster))
+    if may_run_elsewhere:
         raise UsageError(why_moved(log, cluster))
 
 
@@ -268,6 +287,9 @@ async def take_over(store: SqliteStore, folder: Path, cluster: Cluster, heir: in
                     f"cannot take the command log over from its home, {old.path}: {error}. If nothing will use that "
                     "again, run `livesteer adopt`, and start again"
                 ) from None
+    with suppress(OSError):  # An empty mark shows that a gateway has used this folder, wherever its log is.
+        (mark := marks.mark_in(folder, cluster.log_id, 0)).parent.mkdir(0o700, exist_ok=True)
+        os.close(os.open(mark, os.O_CREAT, 0o600))
     try:
         if stored != own.stored:
             await store.set_home(stored, own.stored, own.last)
@@ -279,14 +301,19 @@ async def take_over(store: SqliteStore, folder: Path, cluster: Cluster, heir: in
 async def _hand_over(old: _File, found: Found, stored: bytes, cluster: Cluster) -> None:
     assert found.home
     if not old.path.exists():
-        for parent in reversed(old.path.parents[:3]):
-            parent.mkdir(0o700, exist_ok=True)
-        if cluster.restore:
-            plant_file(found.home.folder.path, cluster, old.path)
-            old = _read(old.path) or old
+        _prepare(old.path, found.home.folder.path, cluster)
+        old = _read(old.path) or old
     disown(old.path.parent)
     async with aclosing(SqliteStore(old.path, cluster.origin)) as store:
         await store.set_home(stored, old.stored, old.last)
+
+
+def _prepare(log: Path, folder: Path, cluster: Cluster) -> None:
+    """For a log that no gateway has made yet."""
+    for parent in reversed(log.parents[:3]):
+        parent.mkdir(0o700, exist_ok=True)
+    if cluster.restore:
+        plant_file(folder, cluster, log)
 
 
 async def hand_on(folder: Path, cluster: Cluster, heir: int) -> None:
@@ -305,6 +332,8 @@ async def hand_on(folder: Path, cluster: Cluster, heir: int) -> None:
 async def adopt(log: Path, folder: Path, cluster: Cluster) -> None:
     """Makes this file the home, on a person's word that no gateway has gone on without it."""
     paths = marks.marks_in(folder, cluster)
+    if not (log.exists() or _is_marked(folder, cluster)):
+        _prepare(log, folder, cluster)
     disown(log.parent)
     async with aclosing(SqliteStore(log, cluster.origin, marks=paths)) as store:
         await take_over(store, folder, cluster, adopts=True)

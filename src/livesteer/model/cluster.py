@@ -107,7 +107,7 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     store_bytes: Annotated[int, Meta(gt=0)] = STORE_BYTES  # of records, on each gateway's disk
     budget_id: str = ""  # new whenever a resume is given a budget, which then replaces one that a client had set
     home: int = 0  # the inode of the folder that the file was written in, by which a copy knows that it is one
-    written_in: str = ""  # that folder's path, where a lone gateway's log has its home until it is first written
+    written_in: str = ""  # that folder, as HOST:PATH, which is a lone log's home until a gateway starts
     standbys: list[Address] = []  # stations with no cell, numbered after the others, for agents that lose theirs
     layout: Layout = Layout()
     restore: Restore | None = None

@@ -1,0 +1,35 @@
+"""No series of copies, starts, backups, restores and moves loses or forks acked commands in silence.
+
+Set LIVESTEER_TEST_HOMES=100-400 for other seeds.
+"""
+
+import os
+from collections import Counter
+
+import pytest
+
+from tests.simulator.homes import Operator
+
+SEEDS = range(*map(int, os.environ.get("LIVESTEER_TEST_HOMES", "0-24").split("-")))
+TURNS = 40
+
+
+def play(root, seed):
+    with Operator(root, seed) as operator:
+        try:
+            operator.play(TURNS)
+        except BaseException:
+            print(*operator.story, sep="\n")
+            raise
+    return operator.reached
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_careless_operator_loses_no_acked_command_in_silence(tmp_path, seed):
+    assert play(tmp_path, seed)["acked"]
+
+
+def test_the_seeds_reach_each_tools_success_and_refusal(tmp_path_factory):
+    reached = sum((play(tmp_path_factory.mktemp("homes"), seed) for seed in range(6)), Counter())
+    tools = {f"{it} {end}" for it in ("backup", "restore", "replace", "init") for end in ("done", "refused")}
+    assert {"took over", "refused", "woke", "fenced", "renamed", "put back", "adopt done", *tools} <= {*reached}
