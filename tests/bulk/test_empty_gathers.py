@@ -45,8 +45,9 @@ def test_an_array_must_have_the_declared_components():
         floats = steering.points("floats", domain=(0, 0, 1, 1), fields=fields)
         floats.set_rows([1, 2], np.full((2, 2), 0.5))
         floats["mass"] = lambda: np.ones(2)
+        floats.array("mass")
         with pytest.raises(livesteer.UsageError, match="declared with 3 components"):
             floats["velocity"] = lambda: np.ones(2)
-            floats.part()
+            floats.array("velocity")
         with pytest.raises(livesteer.UsageError, match="only a point set's stored field"):
             steering.mesh("sea", domain=(0, 0, 1, 1), cells=(2, 2), fields=fields)

@@ -151,6 +151,8 @@ def test_status_counts_pieces_only_at_a_step_for_which_it_knows_them_all(start):
 def test_one_clients_timeout_does_not_end_a_query_that_another_shares(start, first_s):
     world, ann = start(stations=1)
     bo, thaw = world.user("bo").ready(), world.freeze("agent1")
+    # The gateway reads both at once. Otherwise a new frame may come between them, and then they rightly share nothing.
+    world.scheduler.later(0.002, world.freeze("gateway0"))
     both = [ann.ask("sum", timeout_s=first_s), bo.ask("sum", timeout_s=5.3 - first_s)]
     world.scheduler.later(0.6, thaw)
     hasty, patient = sorted([answered(world, asked) for asked in both], key=lambda it: it.timeout_s)
