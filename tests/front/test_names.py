@@ -16,6 +16,7 @@ from urllib.parse import urlparse
 
 import pytest
 
+from livesteer.front import tokens
 from livesteer.launch import LocalCluster
 from livesteer.log import state
 from tests.front.test_http import ADD, ONE, ask
@@ -100,15 +101,21 @@ def post(url: str, token: str, path: str, key: dict[str, str]) -> http.client.HT
     return connection
 
 
-@unmet("bug 1091: it has the same bytes as a request that is meant for the next run")
 def test_a_repeat_that_names_no_run_does_not_apply_in_the_next(tmp_path):
-    key, logged = new_key(), []
+    def status(token, headers):
+        with closing(post(cluster.urls[0], token, "breach/commands/set?inflow=7&timeout=100", headers)) as sent:
+            return (response := sent.getresponse()).status, b"Livesteer-Run" in response.read()
+
+    key, token, answers, logged = new_key(), None, [], []
     for _ in range(2):
         with LocalCluster(tmp_path, nodes=1, ranks=1) as cluster, cluster.connect(timeout=60) as run:
-            with closing(post(cluster.urls[0], cluster.token, "breach/commands/set?inflow=7&timeout=100", key)) as sent:
-                sent.getresponse()
+            token = token or tokens.issue(tmp_path, "ann", True)
+            answers.append(status(token, key))
             logged.append(len(run.history()))
-    assert logged == [1, 0]
+            assert status(token, new_key() | {"Livesteer-Run": cluster.cluster.run_id}) == (200, False)
+            assert status(cluster.token, new_key()) == (200, False)
+            assert status(tokens.issue(tmp_path, "ben", True), new_key()) == (200, False)
+    assert logged == [1, 0] and answers == [(200, False), (400, True)]
 
 
 def test_a_key_gets_the_same_answer_at_every_gateway_and_after_a_crash(start_cluster):

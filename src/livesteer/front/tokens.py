@@ -57,6 +57,7 @@ class Permit(msgspec.Struct, frozen=True):
     adopted: bool = False  # Earlier releases' files lack this.
     in_doubt: bool = False  # It may have been revoked in the folder that this one was copied from.
     birth: Birth | None = None  # of the file that it was written in
+    had_earlier_run: bool = False  # It was valid in an earlier run of this folder.
 
     @property
     def id(self) -> str:
@@ -81,6 +82,12 @@ def mark(folder: str | Path, marked: Iterable[Permit], in_doubt: bool) -> None:
         changed = msgspec.structs.replace(permit, adopted=not in_doubt, in_doubt=in_doubt)
         os.replace(_draft(home, partial(_encoded, changed)), home / f"{permit.digest}.json")
         sync_folder(home)
+
+
+def note_new_run(folder: str | Path) -> None:
+    """The folder's tokens outlive its last run, so their requests may still be meant for that one."""
+    for permit in [it for it in permits(folder) if not it.had_earlier_run]:
+        mark(folder, [msgspec.structs.replace(permit, had_earlier_run=True)], permit.in_doubt)
 
 
 def _encoded(permit: Permit, file: Path) -> bytes:

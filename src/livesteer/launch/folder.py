@@ -20,6 +20,7 @@ from livesteer.front.tokens import (
     is_put_back,
     issue,
     mark,
+    note_new_run,
     permits,
     revoke,
     revoke_digests,
@@ -123,6 +124,8 @@ def issue_owner_token(folder: Path, resumed: bool) -> str:
             mark(folder, [it for it in permits(folder) if not (it.birth or it.in_doubt)], in_doubt=False)
         else:
             mark(folder, permits(folder), in_doubt=True)
+        if not resumed:
+            note_new_run(folder)
     if any(it.in_doubt and it.user != OWNER for it in permits(folder)):
         logger.warning(
             "%s may be a copy that lacks revocations, so its tokens are refused. To keep them, check `livesteer token "
