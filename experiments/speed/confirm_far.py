@@ -17,7 +17,6 @@ import numpy as np
 from livesteer.agent.answers import Answerer
 from livesteer.rank.commands.applier import Applier
 from livesteer.rank.steering import Steering
-from saltmarsh.steered import REFINES_PER_STEP
 from tests.simulator.seams import watch
 from tests.simulator.toy import Knobbed
 from tests.simulator.world import Shape, World
@@ -28,7 +27,7 @@ WARM_UP_S = 10.0
 class Refining(Knobbed):
     def declare(self) -> None:
         super().declare()
-        self.steering.react("regrid", lambda: None, per_step=REFINES_PER_STEP)
+        self.steering.react("regrid", lambda: None)
 
 
 def _trial(seed: int, shape: Shape, duration: float, command_ms: float, query_ms: float) -> tuple[list[float], Counter]:

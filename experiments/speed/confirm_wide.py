@@ -15,7 +15,6 @@ import numpy as np
 from livesteer.grant.grant import Grant
 from livesteer.rank.boundary.voter import Voter
 from livesteer.rank.commands.applier import Applier
-from saltmarsh.steered import REFINES_PER_STEP
 from tests.simulator.seams import watch
 from tests.simulator.toy import Knobbed
 from tests.simulator.world import Shape, World
@@ -28,7 +27,7 @@ def _solver(refine_s: float, hiccup_s: float, hiccup_chance: float) -> type[Knob
     class Solver(Knobbed):
         def declare(self) -> None:
             super().declare()
-            self.steering.react("regrid", lambda: self.process.sleep(refine_s), per_step=REFINES_PER_STEP)
+            self.steering.react("regrid", lambda: self.process.sleep(refine_s))
 
         def _advance(self) -> None:
             job, shape, step = self.job, self.shape, self.step

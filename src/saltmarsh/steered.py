@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -26,7 +25,6 @@ from saltmarsh.views import SPEED
 
 CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
 COMMAND_S = 0.01  # A small run's command takes so long. A larger run's cost is learned from the first call.
-REFINES_PER_STEP = 3  # each may take a regrid
 RIDE_STEPS_MAX = 8  # with regrids this close together, a small refine waits for the next and costs none of its own
 # The coast is invented. West of Greenwich, no longitude of it can be mistaken for one of its own coordinates.
 CRS = "+proj=tmerc +lat_0=53.69 +lon_0=-3.05 +datum=WGS84 +units=m"
@@ -145,8 +143,8 @@ class Steered:
             self._gauges[name] = partial(self._gauge_column, name)
         self._declare_water_commands(model)
         self._declare_gauge_commands(model)
-        steering.react("regrid", self._refine, per_step=REFINES_PER_STEP)
-        steering.react("ground", self._follow_bed, per_step=sys.maxsize)
+        steering.react("regrid", self._refine)
+        steering.react("ground", self._follow_bed)
         self._show()
 
     def _water_field(self, name: str) -> np.ndarray:

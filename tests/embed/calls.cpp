@@ -147,7 +147,7 @@ int main() {
                          "numbers = {type = 'array', max_items = 4}, "
                          "extra = {type = 'float', nullable = true}",
                          "effects = ['noted']", note, nullptr, &pieces));
-    OK(livesteer_react("noted", 1, [](void *) -> int64_t { return livesteer_set("physics", "reactions", ++reactions); },
+    OK(livesteer_react("noted", [](void *) -> int64_t { return livesteer_set("physics", "reactions", ++reactions); },
                        nullptr));
     mistakes();
     remembered_numbers();

@@ -28,7 +28,7 @@ int main(void) {
         livesteer_binder("pond", bind_depth, NULL) ||
         livesteer_command("job", "drain_and_fail", NULL, NULL, drain_and_fail, NULL, NULL) ||
         livesteer_command("job", "only_fail", NULL, NULL, only_fail, NULL, NULL) ||
-        livesteer_react("drain", 9, drain, NULL))
+        livesteer_react("drain", drain, NULL))
         return 1;
     for (int step = 1; !livesteer_apply(step, step) && !livesteer_publish(step, step); step++) usleep(10000);
 }

@@ -14,7 +14,7 @@ static int64_t remesh(void *data) {
 int main(void) {
     livesteer_attach(NULL, NULL, 0, NULL);
     livesteer_parameters("job", "side = {type = 'int', default = 8}", 0, NULL, "effects = ['remesh']");
-    livesteer_react("remesh", 1, remesh, NULL);
+    livesteer_react("remesh", remesh, NULL);
     u = cells;
     declare_mesh(8);
     for (int step = 1; !livesteer_apply(step, step) && !livesteer_publish(step, step); step++) usleep(10000);

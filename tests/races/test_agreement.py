@@ -224,7 +224,7 @@ class Agreeing(Toy):
     def declare(self):
         super().declare()
         self.agreed = []
-        self.steering.react("regrid", self.reduce, per_step=4)
+        self.steering.react("regrid", self.reduce)
 
     def reduce(self):
         self.process.sleep(0.004 * self.rank)

@@ -32,7 +32,7 @@ class Digging(Flats):
     def declare(self):
         super().declare()
         self.knobs = self.steering.parameters("knobs", effects=("turned",), gain=Param(1.0))
-        self.steering.react("turned", lambda: 1 / self.knobs["gain"], per_step=100)
+        self.steering.react("turned", lambda: 1 / self.knobs["gain"])
         self.steering._commands.targets["mud#0"].command(self._dig, name="dig")
 
     def _dig(self, target, region: Region, spade: int = 1) -> int:

@@ -97,14 +97,19 @@ def test_a_frozen_agent_is_sent_only_a_batchs_worth_of_entries():
     assert [entry.index for it in sent for entry in it.entries] == list(range(1, BATCH_MAX + 51))
 
 
-@pytest.mark.parametrize(("per_step", "batches"), [(1, [1, 1, 1, 1, 1]), (3, [3, 2])])
-def test_a_reaction_ends_the_steps_commands_once_it_has_run_often_enough(boot, per_step, batches):
+@pytest.mark.parametrize(("cost_s", "batches"), [(0, [5]), (0.03, [2, 2, 1]), (0.1, [1] * 5)])
+def test_a_reaction_follows_each_command_and_only_its_time_ends_a_batch(boot, cost_s, batches):
     class Reacting(Toy):
         def declare(self):
             super().declare()
-            self.steering.react("regrid", lambda: None, per_step=per_step)
+            self.regrids = Counter()
+            self.steering.react("regrid", self.regrid)
+
+        def regrid(self):
+            self.regrids[self.step] += 1
+            self.process.sleep(cost_s)
 
     world = boot(toy=Reacting, step_s=0.5, unevenness=0)
     user = world.user("ann").ready()
     steps = Counter(outcome(world, sent).step for sent in [user.send("stir_last") for _ in range(5)])
-    assert list(steps.values()) == batches
+    assert list(steps.values()) == batches and all(it.regrids == steps for it in world.job.ranks)

@@ -103,7 +103,7 @@ def test_they_stay_if_a_reaction_has_run(boot):
     class Reacting(Site):
         def declare(self):
             super().declare()
-            self.steering.react("flow", lambda: setattr(self, "flow", self.dike["inflow"]), per_step=9)
+            self.steering.react("flow", lambda: setattr(self, "flow", self.dike["inflow"]))
 
     world = boot(toy=Reacting)
     ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": -1}))

@@ -2,10 +2,12 @@
 
 import pytest
 
+import livesteer
+from livesteer import UsageError
 from tests.races.support import acked, outcome, steer
 from tests.races.test_fences import running, seen_by
 from tests.races.test_history import Plant, resume
-from tests.races.test_schedules import run_to
+from tests.races.test_schedules import done, run_to
 from tests.support import unmet
 
 
@@ -42,14 +44,40 @@ class Counting(Plant):
         self.indices = {}
 
     def between_steps(self):
-        self.indices[self.step] = self.steering.index
+        try:
+            self.indices[self.step] = self.steering.index
+        except UsageError as error:
+            self.indices[self.step] = str(error)
 
 
-@pytest.mark.parametrize("skips", [False, pytest.param(True, marks=unmet("bug 497: a replay passes a skip sooner"))])
-def test_the_index_between_commands_is_the_same_in_a_replay(boot, skips):
+@pytest.mark.parametrize("skips", [False, True])
+def test_the_index_between_commands_is_the_same_in_a_replay_or_is_refused(boot, skips):
     world = boot(toy=Counting)
     run_to(world, 45)
     checkpoint = world.job.checkpoints[-1]
     late = steer(world.user("ann").ready(), "inlet", "set", flow=2)
     job = resume(world, checkpoint, skip=(late.index,) * skips)
-    assert world.replay(job.step).ranks[0].indices[20] == world.jobs[0].ranks[0].indices[20]
+    live, replayed = world.jobs[0].ranks[0].indices, world.replay(job.step).ranks[0].indices
+    if skips:
+        assert all("for handlers, checks and reactions" in it for it in replayed.values()) and replayed
+    else:
+        assert replayed[20] == live[20]
+
+
+def test_the_reaction_to_a_series_has_its_index_in_a_replay_with_a_skip(boot):
+    class Tidal(Plant):
+        def declare(self):
+            super().declare()
+            self.indices = {}
+            self.steering.parameters("sea", effects=("dt",), tide=livesteer.Param(0.0))
+            self.steering.react("dt", lambda: self.indices.update({self.steering.step: self.steering.index}))
+
+        def time_of(self, step):
+            return (step / 10,)
+
+    world = boot(toy=Tidal)
+    plan = done(user := world.user("ann").ready(), lambda run: run.follow("sea", "tide", [0, 1e5], [0, 3]))
+    run_to(world, plan.step + 45)
+    checkpoint = world.job.checkpoints[-1]
+    job = resume(world, checkpoint, skip=(steer(user, "inlet", "set", flow=2).index,))
+    assert {it for run in (world.jobs[0], job, world.replay(job.step)) for it in run.ranks[0].indices.values()} == {1}

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import asyncio
+import math
 
 import pytest
 
 import livesteer
+from livesteer.rank.commands import commands
 from tests.races.support import steer
 from tests.races.test_resumes import resume_to
 from tests.races.test_schedules import Timed, done, run_to
@@ -101,7 +103,7 @@ class Regridding(Tidal):
         self.steering.react("regrid", lambda: self.regrids.append(self.steering.step))
 
 
-def test_no_command_is_held_up_by_actions_that_take_its_reactions_turns(boot):
+def test_no_command_is_held_up_by_actions_that_have_its_reaction(boot):
     world = boot(toy=Regridding)
     user = world.user("ann").ready()
     steer(user, "sea", "refine")  # so that it is known to be cheap
@@ -114,18 +116,6 @@ def test_no_command_is_held_up_by_actions_that_take_its_reactions_turns(boot):
     assert early < sent + 8
     run_to(world, busy.stop + 2)
     assert all(it.regrids[1:] == sorted([*busy, early]) for it in world.job.ranks)
-
-
-def test_a_command_waits_a_step_if_an_action_has_taken_its_reactions_turn(boot):
-    world = boot(toy=Regridding)
-    user = world.user("ann").ready()
-    for ahead in range(1, 5):  # One of these meets the action.
-        step = world.job.step + 200
-        done(user, lambda run, step=step: run.schedule("sea", "refine", {}, at_step=step))
-        run_to(world, step - ahead)
-        steer(user, "sea", "refine")
-        run_to(world, step + 5)
-    assert len(set(world.job.ranks[0].regrids)) == 8
 
 
 class Forced(Timed):
@@ -144,31 +134,40 @@ class Forced(Timed):
         self.heard.append((self.steering.step, self.steering.agree(self.sea["tide"]), self.sea["inflow"]))
 
 
-BEYOND = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 711: actions keep their steps")
+def test_per_step_is_refused_at_the_declaration():
+    with livesteer.attach() as steering:
+        with pytest.raises(livesteer.UsageError, match=r"no longer takes per_step.*Delete the argument"):
+            steering.react("dt", print, per_step=1)
+        with pytest.raises(livesteer.UsageError, match="no longer takes per_step"):
+            steering.react("dt", print, 3)
 
 
-@pytest.mark.parametrize(
-    "plan", ["none", "series", *[pytest.param(it, marks=BEYOND) for it in ("dense schedule", "two at a step")]]
-)
-def test_a_reaction_runs_no_more_often_than_per_step(boot, plan):
+@pytest.mark.parametrize("plan", ["none", "series", "series of format 5", "dense schedule", "two at a step"])
+def test_a_reaction_runs_once_for_each_command_and_alike_in_a_replay(boot, monkeypatch, plan):
+    if plan == "series of format 5":
+        monkeypatch.setattr(commands, "OWN_CLOCKS_FORMAT", math.inf)
     world = boot(toy=Forced)
     user = world.user("ann").ready()
     steer(user, "sea", "set", inflow=1)  # so that it is known to be cheap
     first = world.job.step + 400
-    if plan == "series":
-        assert done(user, lambda run: run.follow("sea", "tide", [0, 1e5], [0, 3])).status == "applied"
+    expected = []
+    if "series" in plan:
+        begun = done(user, lambda run: run.follow("sea", "tide", [0, 1e5], [0, 3])).step
+        expected += range(begun, first + 46)
     for step in {"dense schedule": range(first, first + 40), "two at a step": [first + 30] * 2}.get(plan, ()):
         ended = done(user, lambda run, step=step: run.schedule("sea", "set", {"tide": step}, at_step=step))
         assert ended.status == "applied"
+        expected.append(step)
     run_to(world, first)
-    assert steer(user, "sea", "set", inflow=5).status == "applied"
+    ended = steer(user, "sea", "set", inflow=5)
+    assert ended.status == "applied"
+    expected += [ended.step] * (plan != "series of format 5")  # That one shares its call with a set.
     run_to(world, first + 45)
-    turns = world.job.ranks[0].turns
-    if repeated := {it for it in turns if turns.count(it) > 1}:
-        pytest.fail(f"it ran more than once at steps {repeated}")
+    live, replayed = world.job.ranks[0], world.replay(first + 45).ranks[0]
+    assert replayed.turns[1:] == sorted(expected) and replayed.heard == live.heard[: len(replayed.heard)]
 
 
-def test_series_and_a_burst_share_their_turns_alike_in_the_run_and_its_replay(boot):
+def test_series_and_a_burst_react_alike_in_the_run_and_its_replay(boot):
     world = boot(toy=Forced)
     user = world.user("ann").ready()
     for name in ("tide", "inflow"):
@@ -181,8 +180,9 @@ def test_series_and_a_burst_share_their_turns_alike_in_the_run_and_its_replay(bo
 
     run_to(world, (last := user.call(burst).step + 5) + 2)
     live, replayed = world.job.ranks[0], world.replay(last).ranks[0]
-    assert [it for it in live.turns if begun <= it <= last] == [*range(begun, last + 1)]
-    assert {it[2] for it in live.heard if it != "note"} >= {it for it in range(12) if it % 3}
+    assert {it for it in live.turns if begun <= it <= last} == {*range(begun, last + 1)}
+    inflows = [it[2] for it in live.heard if it != "note"]
+    assert [it for it in dict.fromkeys(inflows) if it >= 1] == [it for it in range(12) if it % 3]
     assert replayed.turns[-1] == last and replayed.heard == live.heard[: len(replayed.heard)]
 
 
@@ -215,7 +215,7 @@ class Hardy(Timed):
         self.sea = self.steering.parameters(
             "sea", effects=("dt",), tide=livesteer.Param(0.0), gate=livesteer.Param(0.0)
         )
-        self.steering.react("dt", self.react, per_step=1000)
+        self.steering.react("dt", self.react)
         apply = self.steering.apply
 
         def applying(step, *time, **last):
@@ -275,7 +275,7 @@ def test_a_later_error_of_a_pause_reaches_the_solver(boot, monkeypatch):
     assert len(world.job.ranks[1].raised) == 2
 
 
-def test_series_that_share_no_call_of_their_reaction_fail_no_set(boot):
+def test_a_series_whose_reaction_raises_fails_no_set(boot):
     world = boot(toy=Hardy)
     user = world.user("ann").ready()
     done(user, lambda run: run.follow("sea", "tide", [0, 1e5], [-1, -3]))

@@ -31,7 +31,7 @@ class Program:
     as_list: bool  # The fields of "row" are lists of patches instead of stacks.
     hears_edits: bool  # It has an `on_edit`, which refuses to have the bed written at some steps.
     move_every: int
-    regrids_per_step: int
+    spare_draw: int  # Nothing reads it. It is drawn so that each seed keeps its program.
     regrids_fail: bool  # Its reaction raises now and then, and it catches that.
     renew_every: int  # steps between replacements of "tally" and "pond"; 0 for none
     renews_after_apply: bool
@@ -52,7 +52,7 @@ class Program:
             as_list=chance(0.3),
             hears_edits=chance(0.4),
             move_every=random.choice((1, 3, 1000)),
-            regrids_per_step=random.choice((1, 2)),
+            spare_draw=random.choice((1, 2)),
             regrids_fail=chance(0.3),
             renew_every=random.choice((0, 5, 13)),
             renews_after_apply=chance(0.5),
@@ -91,7 +91,7 @@ class Solver:
         self._declare_row(saved)
         self._declare_floats(saved)
         self._declare_knobs()
-        steering.react("regrid", self._regrid, per_step=program.regrids_per_step)
+        steering.react("regrid", self._regrid)
         if program.clears_at_start and steering.step < 0:
             self._delete_passing()
         if not self._gone_steps:

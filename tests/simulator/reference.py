@@ -121,7 +121,7 @@ class Reference:
         self._objects.pop(self._key(name), None)
         self._deletions[name] += 1
 
-    def react(self, effect: str, reaction: Callable[[], None], per_step: int) -> None:
+    def react(self, effect: str, reaction: Callable[[], None]) -> None:
         self._reactions[effect] = reaction
 
     def _ignore(self, *_: Any) -> None:

@@ -39,9 +39,10 @@ while not last:
     level[...] = old
     steering.release(old)
     last = comm.allreduce(bool(signals) or step == options.get("last"), MPI.LOR)
-    if options.get("agrees", True):
+    now = step / 8
+    if options.get("agrees", True):  # Only then do clocks that round apart give the ranks the same tide.
         steering.agree(1.0)
-    now = step / 8 if comm.rank == 0 else np.nextafter(step / 8, np.inf)
+        now = np.nextafter(now, np.inf) if comm.rank else now
     if "dt" in steering.apply(step, now if options.get("timed", True) else None, last=last):
         tide = sea["tide"]
     level += 1 + tide  # It may, since this array has yet to be published.

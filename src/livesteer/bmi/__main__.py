@@ -48,7 +48,7 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
         updates = _updates_of_run(updates, steering.attempt)
         steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
         stops: list[int] = []
-        steering.react("stop", lambda: stops.append(steering.step), sys.maxsize)  # `apply` may raise at every step.
+        steering.react("stop", lambda: stops.append(steering.step))  # `apply` may raise at every step.
         scalars: list[Scalars] = []
 
         def refresh() -> None:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
@@ -152,7 +151,8 @@ class Scalars:
         self._parameters = steering.parameters(name, (name,), **declared)
         self._fetched: dict[str, Any] = {}
         if variables[0].is_input:
-            steering.react(name, self.send, per_step=sys.maxsize)
+            steering.react(name, self.send)
+            steering._commands.react_to_each_series(name)
         else:
             self._parameters.refuse_sets()
         self.fetch()

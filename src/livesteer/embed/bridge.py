@@ -83,9 +83,9 @@ class Bridge:
         c_size_t.from_address(present(count, "count")).value = len(self._checkpoint)
 
     def progress(self, step: int, index: int) -> None:
-        for address, value in ((step, self._run.step), (index, self._run.index)):
+        for address, name in ((step, "step"), (index, "index")):
             if address:
-                c_int64.from_address(address).value = value
+                c_int64.from_address(address).value = getattr(self._run, name)
 
     def agree(self, value: float | None) -> float:
         if value is None:
@@ -106,9 +106,9 @@ class Bridge:
 
     def publish(self, step: int, time: float) -> float:
         """How many commands ran, as those of a closing that is repeated may."""
-        index = (run := self._run).index
+        index = (run := self._run)._commands.index
         run.publish(step, time)
-        return float(run.index - index)
+        return float(run._commands.index - index)
 
     def mesh(
         self,
@@ -272,8 +272,10 @@ class Bridge:
         checked = self._callback(check, data, declared) if check else None
         self._find(owner, Steerable).command(run, check=checked, **given)
 
-    def react(self, effect: str, per_step: int, reaction: int, data: int) -> None:
-        self._run.react(_named(effect), self._callback(present(reaction, "reaction"), data, {}), per_step)
+    def react(self, effect: str, reaction: int, data: int, *old: int) -> None:
+        if old:
+            raise UsageError("livesteer_react no longer takes per_step; delete that argument, and compile again")
+        self._run.react(_named(effect), self._callback(present(reaction, "reaction"), data, {}))
 
     def given(self, owner: str, name: str) -> bool:
         return self._value(owner, name, object, "") is not None

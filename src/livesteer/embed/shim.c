@@ -428,8 +428,8 @@ int livesteer_command(const char *object, const char *name, const char *params, 
     return call("command", "(ssssKKK)", object, name, params, options, AT(handler), AT(check), AT(data));
 }
 
-int livesteer_react(const char *effect, int per_step, livesteer_callback reaction, void *data) {
-    return call("react", "(siKK)", effect, per_step, AT(reaction), AT(data));
+int livesteer_react(const char *effect, livesteer_callback reaction, void *data) {
+    return call("react", "(sKK)", effect, AT(reaction), AT(data));
 }
 
 bool livesteer_given(const char *owner, const char *name) {

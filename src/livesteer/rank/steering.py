@@ -48,9 +48,9 @@ def _whole_step(step: Any) -> int:
 
 
 class Steering:
-    """`step` is the last boundary, and `index` the last command applied, or the one that is running.
+    """`step` is the last boundary, and `index` the command whose handler, check or reaction is running.
 
-    A scheduled action has the index of its schedule.
+    An action has the index of its schedule. Between commands, `index` is only for reports, as a replay may refuse it.
     """
 
     _PUBLISHER: ClassVar[type[Publisher]] = Publisher
@@ -98,7 +98,7 @@ class Steering:
 
     @property
     def index(self) -> int:
-        return self._commands.index
+        return self._commands.index_for_solver()
 
     @property
     def log_format(self) -> int:
@@ -224,12 +224,18 @@ class Steering:
                 del self._commands.targets[gone.key]
                 self._publisher.forget(gone.key)
 
-    def react(self, effect: str, reaction: Callable[[], Any], per_step: int = 1) -> None:
-        """Run `reaction` on all ranks straight after a command with this effect.
+    def react(self, effect: str, reaction: Callable[[], Any], per_step: None = None) -> None:
+        """Run `reaction` on all ranks straight after each command with this effect. It may run many times in a step.
 
-        Once it has run `per_step` times at a step, that step's commands end.
+        Series share one call of it. `per_step` has been removed, and is refused.
         """
-        self._commands.react(effect, partial(self._publisher.bindings.react, reaction), per_step)
+        if per_step is not None:
+            raise UsageError(
+                "react no longer takes per_step: a reaction runs after each command, and the budget paces them. Delete "
+                "the argument, and make the reaction safe to repeat. If it was over 256 and series ran that reaction, "
+                "they now share one call, so go on from the last checkpoint of an earlier release's run"
+            )
+        self._commands.react(effect, partial(self._publisher.bindings.react, reaction))
 
     def vouch_for_writes(self, *commands: str) -> NoReturn:
         raise UsageError(

@@ -180,7 +180,7 @@ def test_a_write_follows_a_solver_that_moves_to_another_array_in_the_middle_of_a
     run.water["level"] = lambda: state.u
     run.water.command(lambda target: move() if mover == "handler" else None, name="move")
     if mover == "reaction":
-        run.steering.react("applied", move, per_step=3)
+        run.steering.react("applied", move)
     run.water.on_edit = move if mover == "on_edit" else None
     assert (run.close()[1] == 10).all() and (state.u == 10).all()
 

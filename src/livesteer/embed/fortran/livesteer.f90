@@ -433,12 +433,10 @@ contains
     integer, intent(in), optional :: per_step
     integer, intent(out), optional :: stat
     type(callbacks), pointer :: own
-    integer(c_int) :: times
+    if (present(per_step)) error stop "livesteer_react no longer takes per_step; delete that argument"
     allocate (own)
     own%handler => reaction
-    times = 1
-    if (present(per_step)) times = int(per_step, c_int)
-    call check(c_react(c(effect), times, c_funloc(run_handler), c_loc(own)), stat)
+    call check(c_react(c(effect), c_funloc(run_handler), c_loc(own)), stat)
   end subroutine
 
   recursive integer(int64) function run_handler(data) bind(c, name="livesteer_fortran_handler")

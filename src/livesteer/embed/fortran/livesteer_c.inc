@@ -179,10 +179,9 @@ interface
     type(c_funptr), value :: handler, check
     type(c_ptr), value :: data
   end function
-  integer(c_int) function c_react(effect, per_step, reaction, data) bind(c, name="livesteer_react")
+  integer(c_int) function c_react(effect, reaction, data) bind(c, name="livesteer_react")
     import
     character(kind=c_char), intent(in) :: effect(*)
-    integer(c_int), value :: per_step
     type(c_funptr), value :: reaction
     type(c_ptr), value :: data
   end function

@@ -76,7 +76,8 @@ int livesteer_close(void);
 int livesteer_checkpoint_together(const void **bytes, size_t *count);
 /* The same, but it waits for no other rank. Each leaves its part of the tracks in the run's folder. */
 int livesteer_checkpoint(const void **bytes, size_t *count);
-/* The last boundary's step, and the index of the last command or of the one being applied. Either may be NULL. */
+/* The last boundary's step, and the index of the command that is running. Either may be NULL.
+ * Outside handlers, checks and reactions, the index is only for reports, and a replay may refuse it. */
 int livesteer_progress(int64_t *step, int64_t *index);
 
 /* ---- The boundary ---- */
@@ -178,9 +179,9 @@ int livesteer_release(void *data);
  * `options` may give `effects`, `doc`, and `cost_s`, which is how many seconds a call takes. */
 int livesteer_command(const char *object, const char *name, const char *params, const char *options,
                       livesteer_callback handler, livesteer_callback check, void *data);
-/* Runs `reaction` straight after a command with this effect, up to `per_step` times a step. Collective.
+/* Runs `reaction` straight after each command with this effect, so perhaps many times in a step. Collective.
  * If it fails on any rank, the step's commands finish, and then livesteer_apply fails on all. */
-int livesteer_react(const char *effect, int per_step, livesteer_callback reaction, void *data);
+int livesteer_react(const char *effect, livesteer_callback reaction, void *data);
 
 /* ---- Values ----
  * `owner` is a parameters object or, inside a handler or check, LIVESTEER_ARGUMENTS. A variable must have room for all

@@ -61,9 +61,9 @@ from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands.applier import STAGED_FORMAT, VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.commands.firings import Firings
 from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
-from livesteer.rank.commands.overruns import Stopwatch, runs_handler
+from livesteer.rank.commands.overruns import Stopwatch
 from livesteer.rank.commands.pauses import Pauses
-from livesteer.rank.commands.plans import Plans
+from livesteer.rank.commands.plans import OWN_CLOCKS_FORMAT, Plans
 from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.schedules import Moment, Pace, Schedules
 from livesteer.rank.commands.timeline import Timeline
@@ -107,6 +107,7 @@ class Commands:
 
         # The log, and what earlier attempts made of it.
         self._attempt = opening.attempt
+        self._is_replay_with_skips = not opening.attempt and bool(script.skipped and script.entries)
         self._forks_seen = script.attempt
         self._of_format_1 = script.of_format_1
         self.payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
@@ -123,7 +124,6 @@ class Commands:
         self._kinds = set(resumed.kinds)  # The state is made of entries of these kinds.
         self._names = deque(resumed.names, BACKLOG_MAX)
         self._held_until = -math.inf  # The next entry comes after this step.
-        self._offered = 0  # An earlier batch could have applied the entries up to this index.
         self._repeated_at = -math.inf  # A new command's sender may have seen what ran at this step, effects and all.
 
         # What runs commands, and what they have left in force.
@@ -152,6 +152,7 @@ class Commands:
         self.solver_agrees = True  # True if the solver has called `agree` at this boundary.
         self.applying = False
         self._acting = 0  # The action of the schedule with this index is running.
+        self._owing = 0  # The reactions that series share see the index of the newest. It is 0 before format 6.
         self._published = False  # True once `publish` has been called at this boundary.
         self._draining = False  # True once the log has been sealed. No batch then stops short of its end.
         self._closing = False
@@ -194,6 +195,15 @@ class Commands:
     def index(self) -> int:
         return self._acting or self.ledger.applied
 
+    def index_for_solver(self) -> int:
+        """A replay passes a skipped command sooner than the run did, so its index between commands may differ."""
+        if self._is_replay_with_skips and not self.applying:
+            raise UsageError(
+                "steering.index is for handlers, checks and reactions. Elsewhere, a replay with skipped commands can't "
+                "give what the run gave; use steering.step, or note the index in a handler"
+            )
+        return self.index
+
     @property
     def actions_s(self) -> float:
         """How long this rank has worked on actions, in all."""
@@ -204,17 +214,16 @@ class Commands:
         return self._applier.rules
 
     @property
-    def batch_full(self) -> bool:
-        return self._reactions.is_exhausted
-
-    @property
     def timed(self) -> bool:
         """Whether the ranks compare their model times at each boundary."""
         return self._schedules.timed
 
-    def react(self, effect: str, reaction: Callable[[], str | None], per_step: int) -> None:
-        self._reactions.by_effect[effect] = reaction, per_step
-        self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.by_effect.items())), 0)
+    def react(self, effect: str, reaction: Callable[[], str | None]) -> None:
+        self._reactions.by_effect[effect] = reaction
+        self.habits = crc_hqx(codec.encode(sorted(self._reactions.by_effect)), 0)
+
+    def react_to_each_series(self, effect: str) -> None:
+        self._reactions.never_owed.add(effect)
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
@@ -226,7 +235,7 @@ class Commands:
     def apply(self, last: int, allowed_s: float = math.inf) -> frozenset[str]:
         """Run what is due, and the entries up to `last`, and return their effects. Collective.
 
-        It stops short of `last` once handlers have taken `allowed_s`, or a reaction has had its turns.
+        It stops short of `last` once handlers and reactions have taken `allowed_s`.
         While the run stands it may be called again, and keeps the effects and any error until the run goes on.
         """
         if self._outcomes.astray or self.timeline.step > self._repeats.closing_step:
@@ -485,7 +494,6 @@ class Commands:
         ledger = self.ledger
         ledger.batches += 1
         self.changes += 1
-        self._reactions.begin_batch()
         self.timeline.forget_least()
         self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps))
         self.applying = True
@@ -508,22 +516,21 @@ class Commands:
         if self._attempt != 1:
             self._run_firings()
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
-        first, offered = self.ledger.applied + 1, self._offered
-        self._offered = max(last, offered)
         while self._has_next(last):
             if self._reactions.owed:
                 self._react_to_series(decode_command(self.ledger.pending[0].body))
-            has_waited = self.ledger.applied < first <= offered  # Actions that took every turn would hold up the log.
-            if self._reactions.has_run and not has_waited and self._must_wait_for_turn():
-                self._reactions.is_exhausted = True
-                break
-            command = self._apply_writes(last) or self._apply_entry()
-            if self._reactions.is_exhausted and not self._draining:
+            if not (command := self._apply_writes(last) or self._apply_entry()):
+                continue
+            if not (command.key or self._draining) and self._outruns_pace(command):
                 last = 0
-            if command and not (command.key or self._draining) and self._outruns_pace(command):
+            is_timed = watch and self._runs_solver(command) and any(map(self._runs_solver, self._commands_until(last)))
+            if watch and is_timed and watch.is_up():
                 last = 0
-            if watch and command and runs_handler(command) and any(map(runs_handler, self._commands_until(last))):
-                last *= not watch.is_up()
+
+    def _runs_solver(self, command: Command) -> bool:
+        """Whether it runs a handler or a reaction now."""
+        runs_now = command.key or command.name == GROUP
+        return bool(runs_now) and (self._reactions.follow(command) or not all([it.stock for it in command.of_objects]))
 
     def _commands_until(self, last: int) -> Iterator[Command]:
         return (decode_command(it.body) for it in islice(self.ledger.pending, max(last - self.ledger.applied, 0)))
@@ -564,23 +571,17 @@ class Commands:
             writes.append(write)
         return writes
 
-    def _must_wait_for_turn(self) -> bool:
-        """Whether the next entry needs a reaction that has had its turns, and a later step can take it."""
-        if self._repeats.steps or self._draining or self.pauses.standing:
-            return False
-        command = decode_command(self.ledger.pending[0].body)
-        runs_now = command.key or command.name in (GROUP, FOLLOW)
-        return bool(runs_now) and any([self._reactions.lacks_turn(it.effects) for it in command.of_objects])
-
     def _react_to_series(self, coming: Command | None = None) -> None:
-        """Run the reactions that series are owed, but for those that a set of parameters is about to run.
+        """Run the reactions that series are owed, before the `coming` command.
 
-        A step that stands is shown before that set comes. No replay knows which did, so none shares after a pause.
+        Series of format 5 leave out those that a set of parameters is about to run, unless the run has been paused.
         """
         if coming and not coming.key and coming.name == FOLLOW:
             coming = coming.parts[0]
-        is_set = coming is not None and coming.stock and "field" not in coming.args and self._kinds.isdisjoint(PAUSING)
+        may_share = not self._owing and self._kinds.isdisjoint(PAUSING)
+        is_set = may_share and coming is not None and coming.stock and "field" not in coming.args
         was_applying, self.applying = self.applying, True
+        self._acting = self._owing
         try:
             with self._uncounted.sensor.aside(UPKEEP) if coming else nullcontext():  # It must not be priced by them.
                 error = self._reactions.pay(("applied", *coming.effects) if coming and is_set else ())
@@ -588,7 +589,7 @@ class Commands:
                 self._applier.conclude_reactions(error)
                 self._outcomes.start_timing()
         finally:
-            self.applying = was_applying
+            self.applying, self._acting = was_applying, 0
 
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""
@@ -765,7 +766,8 @@ class Commands:
         try:
             for index in list(self._plans.running):
                 self._acting = index
-                self._reactions.owes = self._plans.running[index].command.format >= WHOLE_FORMAT
+                rules = self._plans.running[index].command.format
+                self._reactions.owes, self._owing = rules >= WHOLE_FORMAT, index if rules >= OWN_CLOCKS_FORMAT else 0
                 self._move_plan(index, time, anyway=bool(self._plans.unsettled))
         finally:
             self.applying = self._reactions.owes = False

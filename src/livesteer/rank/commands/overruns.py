@@ -5,14 +5,9 @@ from __future__ import annotations
 import numpy as np
 
 from livesteer.budget import clock
-from livesteer.model.entries import GROUP, Command
 from livesteer.rank.collectives.comm import Counting
 
-_FIRST, _EVERY = 2, 4  # the handlers after which the ranks meet to compare their clocks
-
-
-def runs_handler(command: Command) -> bool:
-    return not command.stock if command.key else command.name == GROUP and any(map(runs_handler, command.parts))
+_FIRST, _EVERY = 2, 4  # the handlers or reactions after which the ranks meet to compare their clocks
 
 
 class Stopwatch:
