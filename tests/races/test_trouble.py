@@ -150,9 +150,12 @@ def test_status_counts_pieces_only_at_a_step_for_which_it_knows_them_all(start):
 @pytest.mark.parametrize("first_s", [0.3, 5.0])
 def test_one_clients_timeout_does_not_end_a_query_that_another_shares(start, first_s):
     world, ann = start(stations=1)
-    bo, thaw = world.user("bo").ready(), world.freeze("agent1")
-    # The gateway reads both at once. Otherwise a new frame may come between them, and then they rightly share nothing.
-    world.scheduler.later(0.002, world.freeze("gateway0"))
+    bo, run_state = world.user("bo").ready(), world.roles["gateway0"].run_state
+    step = run_state.step
+    # Queries rightly share nothing if a new frame comes between them, so these are sent just after one.
+    while run_state.regular and run_state.step == step:
+        world.run(0.001)
+    thaw = world.freeze("agent1")
     both = [ann.ask("sum", timeout_s=first_s), bo.ask("sum", timeout_s=5.3 - first_s)]
     world.scheduler.later(0.6, thaw)
     hasty, patient = sorted([answered(world, asked) for asked in both], key=lambda it: it.timeout_s)
