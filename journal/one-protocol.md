@@ -1,0 +1,46 @@
+# Releases never mix in silence
+
+## The problem
+
+A model restarted one agent of a cdf9a99a run with f1502234. Then 264 of 320 replies were false and named nothing as missing: a probe gave NaN, and a sum was 39% of the truth.
+The key by which a query names an object had changed, so the node seemed not to hold the object. Both releases said that their protocol was 4, since raising that number was left to memory.
+Raising it was not enough, because a mismatch only added a line to the status. In a rolling upgrade, no client's error named a version.
+
+## The rule
+
+Two parts work together only if they have one protocol number, and each names its release before it says anything else. `model/release.py` has the number, the version and the one sentence of refusal.
+
+| Pair | How the newer side refuses | How the older side is kept out |
+|---|---|---|
+| Child and parent | The parent answers `Hello` with `Denied`, and lists the child in the status | An old parent accepts anybody, so the child leaves one whose first answer names no release |
+| Rank 0, a tool or a gateway, and a gateway | `Denied`, which an old rank raises with its text | They greet with `Call`, which an old gateway can't decode. It hangs up before it reads the request |
+| Python client and gateway | `Unauthorized`, on which every release gives up at once | The client checks the release in `Session` |
+| Ranks and their agent | The node's folder in shared memory has the protocol in its name, so they never meet. Each looks for the other's live folder, in order to name it | The same |
+| Ranks of one job | The first collective of `attach` compares releases | It has the shape of the old first collective, so the new ranks read it and raise. The old ones may hang until the launcher ends the job |
+
+HTTP and WebSocket clients are not checked, since their JSON is a documented interface.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Keep one folder, and have the agent check a word in each rank's file, as before | The agent also writes commands to the node's mailbox, and an old agent can't be taught to stop. Each reader and writer would need the check. A folder for each protocol needs none |
+| A new magic number for each link | It is one line, but the other side only sees a closed connection, and can name no version |
+| Add a field to the callers' `Hello` | A caller sends its request with its greeting, so an old gateway would have begun an attempt before the caller could object |
+| Refuse any other version, and not only another protocol | A fix that changes no message could then not be rolled out one role at a time |
+| Serve the previous release's clients | It needs a second set of messages, kept only for old programs |
+
+## The test that raises the number
+
+`tests/wire/test_protocol.py` hashes the shape of every struct on the wire and in shared memory, the places of shared memory's words, and one query key. `protocols.json` has the hash for each number.
+It can't see a change of meaning with no change of shape, or a layout that only the C code knows.
+
+## Wrong guesses
+
+- The agent first reported foreign ranks in its roster. An agent that reads no rank sends no roster, so the status said nothing, which only the test with real 0.2.0 processes showed. The release now rides in the timings.
+- Ranks first tested for an old agent by taking an exclusive lock on its folder. Two ranks that did so at once would have taken each other for the agent, and refused a sound start. They now take a shared lock on the agent's own lock file.
+- The two collectives that `attach` gained moved the simulator's timeline, and one race script failed. It needed two queries to arrive with no frame between them, which had been luck: 1 of 80 start times failed. Freezing the gateway for 2 ms did not help. The script now sends them just after a frame, and 80 of 80 pass.
+
+## What is left
+
+An old release that reads a new folder fails on a field of `cluster.json` that it doesn't know, and names no version. A new tool that calls an old gateway can only say that it hung up, as those releases do.
