@@ -6,12 +6,14 @@ import sys
 import threading
 from contextlib import suppress
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
 
 from livesteer import Unavailable
 from livesteer.agent.bulk.blob_file import BlobFile
+from livesteer.agent.reports import Reporter
 from livesteer.frames import pool, room
 from livesteer.model.entries import Blob
 from livesteer.tracks import snapshot
@@ -119,6 +121,16 @@ def test_uploads_and_snapshots_of_tracks_are_refused_before_they_take_a_page(job
     with pytest.raises(OSError, match="memory limit"):
         BlobFile(Blob(param="values", digest="d" * 64, dtype="|u1", shape=(16 * MIB,)), job.folder, None).receive(None)
     assert not held_bytes(job.folder)
+
+
+async def test_the_ranks_lack_of_room_does_not_hide_that_commands_wait_for_it(job, tmp_path):
+    scene = Scene(tmp_path, cells=512)
+    job.used = job.left()
+    assert private(scene) is None
+    reporter = Reporter("node", scene.frames, MagicMock(), MagicMock(), MagicMock())
+    reporter.watch(0.0, "commands wait for a large array")
+    reporter.deaths.close()
+    assert "no room" in reporter._problem and "commands wait" in reporter._problem
 
 
 def test_a_run_near_its_limit_is_still_steered(start_cluster, tmp_path, monkeypatch):

@@ -4,7 +4,9 @@ import socket
 
 import pytest
 
+from livesteer.agent.bulk.port import _own_host
 from livesteer.log.etcd_process import _listen_url
+from livesteer.model.cluster import Cluster, GatewayPlace
 from livesteer.wire import secure
 
 
@@ -28,3 +30,9 @@ def test_a_role_listens_beyond_loopback_unless_that_was_asked_for(host, is_reach
 @pytest.mark.parametrize(("host", "bound"), [("alpha", "0.0.0.0"), ("beta", "192.0.2.2"), ("127.0.1.1", "127.0.1.1")])
 def test_so_does_etcd(host, bound):
     assert _listen_url(f"https://{host}:7403", None) == f"https://{bound}:7403"
+
+
+@pytest.mark.parametrize(("host", "advertised"), [("alpha", "alpha"), ("127.0.0.1", "127.0.0.1")])
+def test_an_agent_beside_all_its_peers_gives_other_nodes_that_name(host, advertised):
+    cluster = Cluster("run", "secret", [GatewayPlace(f"{host}:7400", f"{host}:7401")], [], ["alpha", "beta"])
+    assert _own_host(cluster, "alpha", None) == advertised

@@ -48,7 +48,7 @@ class Reporter:
         frames = self._frames
         ballots = frames.least(control.BALLOTS)
         ended = frames.least(control.ENDED)
-        self._problem = frames.problem() or own_problem
+        self._problem = "; ".join(filter(None, [frames.problem(), own_problem]))
         self._work_s = 0.0 if ended else max([it.floats[control.WORK_S] for it in frames.readers], default=0.0)
         self.deaths.follow(frames.attempt, frames.readers)
         if not frames.readers or ballots != self._ballots or ended:
