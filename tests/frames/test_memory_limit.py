@@ -13,6 +13,7 @@ import pytest
 
 from livesteer import Unavailable
 from livesteer.agent.bulk.blob_file import BlobFile
+from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
 from livesteer.frames import pool, room
 from livesteer.model.entries import Blob
@@ -127,7 +128,7 @@ async def test_the_ranks_lack_of_room_does_not_hide_that_commands_wait_for_it(jo
     scene = Scene(tmp_path, cells=512)
     job.used = job.left()
     assert private(scene) is None
-    reporter = Reporter("node", scene.frames, MagicMock(), MagicMock(), MagicMock())
+    reporter = Reporter("node", scene.frames, NodeRanks(job.folder, 1), MagicMock(), MagicMock())
     reporter.watch(0.0, "commands wait for a large array")
     reporter.deaths.close()
     assert "no room" in reporter._problem and "commands wait" in reporter._problem
