@@ -2,6 +2,10 @@
 
 State: partly fixed
 
+**The fix.** With no `agree`, [each rank reads a series by its own clock](../fewer-options.md), in a replay too. The tests are in `tests/races/test_series_apart.py`. No wrong value is left, but ranks still meet after each reaction, which can pass the budget.
+
+The rest of this page is about the earlier design, and tests that it names may have gone.
+
 A model found it, testing release cdf9a99a and later fixes, in three runs of three.
 
 **Cause.** Ranks' clocks may round apart, so they met at every step to read the series at the least of their times. That was charged as upkeep, and held to nothing.

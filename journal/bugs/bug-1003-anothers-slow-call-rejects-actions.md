@@ -9,4 +9,4 @@ A model found it, testing the fix of [bug 153](bug-153-schedules-ignore-budget.m
 **Fix.** Such calls are paid for last. A kind keeps to its price only if its calls do so together, and users share the income equally. It costs nothing.
 A first version still paid kinds that kept to their price first. A user at 1.7% then lost 8 of 27 actions to one at 4.7%.
 
-**Test.** `test_anothers_slow_calls_leave_a_modest_user_every_action` in `tests/races/test_action_debts.py`.
+**Test.** Those debts have gone, since [a confirmed action always runs](../confirmed-actions-run.md). The test is `test_anothers_overruns_leave_a_modest_user_every_action` in `tests/races/test_confirmed_actions.py`.

@@ -1,6 +1,10 @@
 # Bug 1231: two freezes inside a scheduled handler got its later actions rejected
 
-State: partly fixed
+State: fixed
+
+**The fix.** Now [a confirmed action always runs](../confirmed-actions-run.md), so nothing has to tell a freeze from a slow handler. The test is `test_no_freeze_inside_a_quick_handler_costs_an_action`, in `tests/races/test_confirmed_actions.py`.
+
+The rest of this page is about the earlier design, and tests that it names may have gone.
 
 A model found it, testing the fix of [bug 153](bug-153-schedules-ignore-budget.md), which caused it. One rank was stopped twice for 2 s inside a handler of 5 ms, and 24 of 30 acked actions were rejected.
 
@@ -11,6 +15,6 @@ A first version asked that no rank had computed. Another model showed that ranks
 
 **Cost.** A stop looks like a handler that blocks. So one that blocks at every other call runs up to six such calls ahead of the budget, and not two. A tester's five of 2 s made 10 s of steps take 20. More freezes than four, or two in a row, still reject actions.
 
-**Test.** `test_a_few_freezes_inside_a_quick_handler_reject_nothing` and the next, in `tests/races/test_action_debts.py`. The cost is an expected failure there.
+**Test.** `test_a_few_freezes_inside_a_quick_handler_reject_nothing` and the next, in `tests/races/test_confirmed_actions.py`. The cost is an expected failure there.
 
 **Why that stays.** A rank's clocks read the same for a freeze and for a handler that sleeps. So each freeze that is forgiven is one more such call, and forgiving fewer was this bug.

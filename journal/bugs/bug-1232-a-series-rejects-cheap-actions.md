@@ -8,4 +8,4 @@ A model found it. The fixes of [bug 153](bug-153-schedules-ignore-budget.md) and
 
 **Fix.** They run before the action or the receipt is timed, and count as upkeep, as at other steps. Mending the receipt alone was not enough, since gateways divide all of a batch's time between its commands. A `set` whose reactions are all owed anyway is not timed at all. It costs nothing.
 
-**Test.** `test_no_action_pays_for_the_reaction_to_a_series` and the next, in `tests/races/test_action_debts.py`.
+**Test.** `test_no_action_pays_for_the_reaction_to_a_series` and the next, in `tests/races/test_confirmed_actions.py`.

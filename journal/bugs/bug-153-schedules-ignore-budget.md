@@ -1,6 +1,10 @@
 # Bug 153: schedules added 41 to 74%, and their debt blocked `cancel`
 
-State: partly fixed
+State: fixed
+
+**The fix.** Now [a confirmed action always runs](../confirmed-actions-run.md). A handler of unknown cost has one action at a time, and a user whose actions overrun can schedule no more until that is repaid. The tests are in `tests/races/test_confirmed_actions.py`.
+
+The rest of this page is about the earlier design, and tests that it names may have gone.
 
 Found by a model, testing the budget. 600 scheduled `add`s at consecutive steps were all accepted. While they ran nobody could
 cancel them, and all commands were refused for minutes afterwards.
@@ -50,4 +54,4 @@ Losing an action is worse than losing time, so the rule leans towards running th
 
 **Left.** What a solver does about effects after `apply` is charged, but rejects no action. It can't be told from the solver's own output, and both tend to come at round steps.
 
-**Tests.** `tests/races/test_action_debts.py`, where that last case is an expected failure, and `test_beyond_the_budget.py`.
+**Tests.** `tests/races/test_confirmed_actions.py`, where that last case is an expected failure, and `test_beyond_the_budget.py`.

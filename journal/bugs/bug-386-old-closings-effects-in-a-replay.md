@@ -1,6 +1,10 @@
 # Bug 386: a replay of an old log gives the last step the effects of closing's commands
 
-State: shown to be impossible
+State: fixed
+
+**The fix.** Such commands are [refused at the start](../fewer-options.md), unless `revise` accepts them. The tests are `test_a_replay_gives_no_step_the_effects_of_closing`, in `tests/upgrades/test_format_2.py`, and `test_what_format_2_cannot_repeat_exactly_is_refused_first`, in `tests/log/test_released.py`.
+
+The rest of this page is about the earlier design, and tests that it names may have gone.
 
 A model noted it while testing upgrades, and another reproduced it with release 8e7a9b2. The run regridded 0 times, and its replay once. That release's own replay did the same.
 

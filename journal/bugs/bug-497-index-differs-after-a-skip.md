@@ -1,6 +1,10 @@
 # Bug 497: after a skip, a replay gives an action another `steering.index`
 
-State: partly fixed
+State: fixed
+
+**The fix.** A replay with skips [refuses the index](../fewer-options.md) outside handlers, checks and reactions. The test is `test_the_index_between_commands_is_the_same_in_a_replay_or_is_refused`, in `tests/races/test_limits_of_resumes.py`.
+
+The rest of this page is about the earlier design, and tests that it names may have gone.
 
 Found by a model, testing resumes and replays. Saltmarsh ran a scheduled `gauges.create`, wrote a checkpoint, and was resumed with the next command skipped.
 In the replay the gauge had id 1000002, not 1000001, and the checksum differed with no warning. A later `gauges.delete` that had applied was rejected. Release 8e7a9b2's checksum differs too.

@@ -1,6 +1,10 @@
 # Bug 525: giving `apply` the time reorders a timed action in the replay of an earlier log
 
-State: partly fixed
+State: fixed
+
+**The fix.** A solver that gives `apply` the time is [refused at its first step](../fewer-options.md), unless `revise` accepts the action. The test is `test_a_timed_action_of_format_3_is_refused_at_the_first_step_once_apply_is_given_the_time`, in `tests/log/test_released.py`.
+
+The rest of this page is about the earlier design, and tests that it names may have gone.
 
 Suspected by a model, testing upgrades, and shown by another on a log of release 8e7a9b2, which replays it in the same way. A parameter was 12, 13 and 14 at those steps in the run, and the command's -1 in the replay.
 

@@ -1,6 +1,10 @@
 # Bug 711: a reaction ran more often than `per_step`
 
-State: partly fixed
+State: fixed
+
+**The fix.** `per_step` is gone, and [a reaction runs after each command](../fewer-options.md#a-reaction-runs-after-each-command). The tests are `test_a_reaction_runs_once_for_each_command_and_alike_in_a_replay`, in `tests/races/test_plans_and_pauses.py`, and `tests/races/test_series_in_pauses.py`.
+
+The rest of this page is about the earlier design, and tests that it names may have gone.
 
 Found by a model, testing release cdf9a99a. A scheduled `refine` and a plain one met at a step, and the solver regridded twice.
 

@@ -186,6 +186,27 @@ def test_two_slow_trials_do_not_refuse_an_order_that_fits():
         assert len(trials) == 3
 
 
+@pytest.mark.parametrize("steps_apart", [1, 12])
+def test_a_rank_that_freezes_again_and_again_inside_an_alarms_view_costs_it_no_action(monkeypatch, steps_apart):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1, then=[("pond", "set", {"inflow": 0.0})])
+        rank, frozen_at = world.job.ranks[0], [-steps_apart]
+
+        def freeze(name):
+            is_due = len(frozen_at) <= 8 and rank.step >= frozen_at[-1] + steps_apart
+            if is_due and name == "high" and world.scheduler.running is rank.process:
+                frozen_at.append(rank.step)
+                rank.process.sleep(2)
+
+        monkeypatch.setattr(DearPond, "spend", staticmethod(freeze))
+        world.run(30)
+        ponds.pour(user, inflow=1)
+        world.run(3)
+        (alarm,) = alarms(user)
+        assert len(frozen_at) == 9 and alarm.fired and not alarm.steps_missed
+        assert user.call(lambda run: run["pond"].values()).value["inflow"] == 0
+
+
 def test_a_track_makes_way_for_a_later_alarm():
     with day() as (world, user):
         user.call(lambda run: tracks.define(run, ["peak"]))

@@ -97,6 +97,7 @@ def test_actions_that_overrun_all_run_and_their_user_can_only_cancel_until_that_
     assert done(ann, lambda run: run.cancel(last.index, timeout=1)).status == "applied"
     assert schedule(bo, name, [6000])[0].status == "applied"
     world.run(len(steps) * Dear.cost_s / (0.05 / 2))  # Commands may have over half of the budget.
+    assert not ann.call(lambda run: run.status()).held_back
     assert schedule(ann, name, [9000])[0].status == "applied"
 
 

@@ -195,6 +195,7 @@ class Gateway:
 
     def held_back(self) -> dict[str, float]:
         """The users whose next dear query or command has to wait, and for how many seconds at least."""
+        self.commands.bills.earn(asyncio.get_running_loop().time())  # No command may have come since the debt.
         schedulers = self.queries.admission.scheduler, self.commands.bills.scheduler
         waits = [it for scheduler in schedulers for it in scheduler.held_back().items()]
         return {str(user) or "the gateway": wait_s for user, wait_s in sorted(waits, key=lambda it: it[1])}

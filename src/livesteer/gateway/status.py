@@ -32,7 +32,7 @@ _WORK = {
 }
 _ADVICE = {
     "upkeep": "call the library at fewer steps",
-    "commands": "send fewer or smaller commands",
+    "commands": "send fewer or smaller commands, cancel scheduled actions",
     "frames": "use stock views in place of gathers and the simulation's own, put the arrays in steering.share",
     "answers": "ask less often or about smaller regions, give the mesh set_bounds, put the arrays in steering.share",
     "agents": "ask less often or about smaller regions, or leave each node a core for its agent",
@@ -195,8 +195,8 @@ def _advice(gateway: Source) -> str:
     if waits := gateway.held_back():
         user = max(waits, key=waits.__getitem__)
         return (
-            f"{user}'s dear queries or commands are being paid for, so the next has to wait {waits[user]:.0f} s or "
-            "more, unless the budget is raised; other requests go on"
+            f"{user}'s expensive queries, commands or scheduled actions are being paid for, so the next has to wait "
+            f"{waits[user]:.0f} s or more, unless the budget is raised; other requests go on"
         )
     return ""
 
