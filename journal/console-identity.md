@@ -12,7 +12,7 @@
 A tab that has been refused makes no offer, even after a reload.
 
 Browsers restore a closed tab with its storage. So each session names a random *visit*, which `localStorage` holds for its user. **Sign out** deletes the visit, and the page then discards any session that names it.
-The gateway isn't told, since keys are not stored there. Somebody who reads a restored tab's storage before the page does gets a key that lasts until the job ends or the token is revoked.
+The gateways [end those sessions too](console-loses-nothing.md).
 
 **A wrong step.** At first, reading the secret also cleared an ended session. Another tab's question could read it before the storage event came, and the tab then stayed connected, in 1 of 16 runs of the test.
 

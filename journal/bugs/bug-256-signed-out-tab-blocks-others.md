@@ -6,6 +6,6 @@ Found by a model, testing the fix of bug 103, which caused it. With a command un
 
 **Cause.** It went on marking its command as being sent, though it would never reconnect by itself.
 
-**Fix.** A signed-out tab stops marking it, so after 10 s another tab withdraws it, as for a closed tab. If the user signs the old tab in again, it says that the command was withdrawn.
+**Fix.** The user's next command sends the signed-out tab's first, or withdraws it if that tab has been closed. [An earlier fix withdrew it in both cases](../console-loses-nothing.md), which lost commands.
 
 **Test.** `tests/console/test_tabs.py`. Its finder saw it fail, and it passes now.

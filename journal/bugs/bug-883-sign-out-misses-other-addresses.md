@@ -16,6 +16,6 @@ State: shown to be impossible
 | A cookie | It is shared between ports, but not between hosts, which is where other gateways are. Any other user's server on that host gets it too, and can set it |
 | The gateways | Two sign-ins from one browser send them just what two colleagues with one token send. Ending both signs out everybody who shares that token, which by default is everybody |
 
-Ending all of a user's sessions is what `livesteer token revoke` does. Each address needs its own link to sign in, and its own **Sign out** leaves nothing there. The button and the manual say so.
+Ending all of a user's sessions is what `livesteer token revoke` does. Each address needs its own link to sign in, and its own **Sign out** ends its sessions, with their tile addresses, at every gateway. The button and the manual say so.
 
 **Test.** `test_signing_out_ends_a_tab_at_another_address`, in `tests/console/test_signing_in.py`, is expected to fail.

@@ -172,13 +172,16 @@ def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, 
     console.form("water", "add", field="inflow", value=11)
     console.send("Still trying")
     if signs_out:
+        asked = []
+        page.on("dialog", lambda it: (asked.append(it.message), it.accept()))
         console.press("Sign out")
-        console.shows("#unsent", "It is sent if the same user signs in")
-    console.press("Withdraw")
-    if signs_out:
-        console.shows("#unsent", "It won't be sent again, but the log may have it")
+        console.shows("#state", "signed out")
+        expect(page.locator("#unsent")).to_be_hidden()
+        assert "value=11" in asked[0] and "the log may already have it" in asked[0]
         page.fill("#token", cluster.token)
         console.press("Connect")
+    else:
+        console.press("Withdraw")
     console.shows("#fate", "It will never apply")
     late = {name: copies[0][name] for name in ("client", "seq", "born", "incarnation")}
     answer = page.request.post(

@@ -161,9 +161,10 @@ def test_signing_out_of_a_map_with_gaps_raises_no_error(start_cluster, page):
     console.shows("#map-problem", "Missing node1")
     errors = []
     page.on("pageerror", lambda error: errors.append(error.message))
+    canvas = page.query_selector("#map")
     console.press("Sign out")
     expect(page.locator("main")).to_be_hidden()
-    page.dispatch_event("#map", "pointermove")
+    canvas.dispatch_event("pointermove")
     page.evaluate("new Promise((painted) => requestAnimationFrame(() => requestAnimationFrame(painted)))")
     cluster.release("agent1")
     assert not errors

@@ -126,7 +126,7 @@ def test_both_tabs_say_which_command_was_withdrawn_and_why(cluster, page):
 
 @pytest.mark.parametrize("is_closed", [True, False])
 def test_a_new_tab_steers_though_an_old_one_was_signed_out_with_a_command_unsent(start_cluster, page, is_closed):
-    """A tab that has been signed out sends nothing, so it must not hold up the browser's other tabs."""
+    """A tab that has been signed out sends nothing, so the user's next tab sends its command first."""
     cluster = start_cluster(nodes=1, ranks=1, command=[sys.executable, cloud.__file__, "--no-mesh"])
     old = Console(page).open(cluster, tokens.issue(cluster.folder, "ann", True))
     cluster.hold("gateway0")
@@ -143,12 +143,68 @@ def test_a_new_tab_steers_though_an_old_one_was_signed_out_with_a_command_unsent
         page.close()
     new.form("physics", "set", gravity=2)
     new.page.click("#send")
-    expect(new.page.locator("#fate")).to_contain_text("#1 applied", timeout=30_000)
+    expect(new.page.locator("#fate")).to_contain_text(f"#{2 - is_closed} applied", timeout=30_000)
 
     if not is_closed:
         page.fill("#token", tokens.issue(cluster.folder, "ann", True))
         page.press("#token", "Enter")
-        old.shows("#fate", "Withdrawn")
+        old.shows("#fate", "#1 applied")
+    with cluster.connect() as run:
+        assert [it.command.args["gravity"] for it in run.history()] == ([2] if is_closed else [1, 2])
+
+
+def test_commands_of_two_tabs_whose_sessions_ended_with_the_job_both_apply_after_a_resume(start_cluster, cluster, page):
+    first, second = Console(page).open(cluster), Console(page.context.new_page()).open(cluster)
+    cluster.kill("simulation")
+    cluster.close()
+    for console, inflow in ((first, 100), (second, 200)):
+        console.shows("#state", "reconnecting")
+        send(console, inflow, "Still trying")
+    resumed = start_cluster(cluster.folder, nodes=1, ranks=1, saltmarsh=SALTMARSH, resume=True)
+    for console in (first, second):
+        console.shows("#state", "signed out")
+    page.wait_for_timeout(12_000)  # A closed tab's command would be withdrawn by now.
+    for console, index in ((second, 2), (first, 1)):
+        console.page.fill("#token", resumed.token)
+        console.press("Connect")
+        console.shows("#fate", f"#{index} applied")
+    assert inflows(resumed) == [100, 200]
+
+
+def force(console):
+    console.press("+ Forcing")
+    console.page.set_input_files("[name=file]", {"name": "q.csv", "mimeType": "text/csv", "buffer": b"0,9\n1e6,3100"})
+    console.page.click("#send")
+    console.shows("#unsent", "file=q.csv")
+
+
+@pytest.mark.parametrize("outage", ["frozen", "down"])
+def test_a_forcing_has_its_place_from_the_moment_that_it_is_sent(cluster, page, outage):
+    first, second = Console(page).open(cluster), Console(page.context.new_page()).open(cluster)
+    begin, end = (cluster.stop, cluster.cont) if outage == "frozen" else (cluster.hold, cluster.release)
+    begin("gateway0")
+    try:
+        force(first)
+        send(second, 50, "another tab is still sending follow")
+    finally:
+        end("gateway0")
+    second.shows("#fate", "#2 applied")
+    first.shows("#fate", "#1 follow applied")
+    with cluster.connect() as run:
+        assert run["breach"].values().value["inflow"] == 50
+
+
+def test_a_waiting_forcing_can_be_withdrawn_and_outlasts_a_reload(cluster, page):
+    console = Console(page).open(cluster)
+    page.route("**/api/console/series", lambda it: it.abort())
+    force(console)
+    console.press("Withdraw")
+    console.shows("#fate", "It will never apply")
+    force(console)
+    page.reload()
+    console.shows("#unsent", "file=q.csv")
+    page.unroute("**/api/console/series")
+    console.shows("#fate", "#1 follow applied")
 
 
 @pytest.mark.parametrize(("inflow", "fate"), [(7, "#1 applied"), (99999, "Not logged")])

@@ -2,10 +2,13 @@
 //
 // It never holds a secret, and nothing in it can send a command. What can't be read in it is passed over.
 
+import { byId, say } from "./dom.js";
+import { clip } from "./format.js";
+import { goesBy } from "./orders.js";
 import { encode, parse } from "./wire.js";
 
 const WRITE_MS = 400; // Browsers limit how often an address may change.
-const TEXTS = ["object", "field", "track", "record", "axis", "outlines", "palette", "low", "high"];
+const TEXTS = ["run", "object", "field", "track", "record", "axis", "outlines", "palette", "low", "high"];
 const NUMBERS = ["step", "layer", "x", "y", "zoom"];
 const FLAGS = ["when", "stretch", "bare"];
 
@@ -22,6 +25,18 @@ export function viewInAddress() {
     ...FLAGS.map((name) => [name, given.has(name)]),
     ["plots", listIn(given.get("plots"))],
   ]);
+}
+
+/** Says, until the next click, if the address is of another run, or names something that the run hasn't kept. */
+export function checkAddress({ run, record, track, plots }, run_id, orders) {
+  const named = [record, track, ...(plots ?? []).map((it) => it.record)].filter((it) => typeof it === "string");
+  const lacking = named.filter((id) => !orders.some((order) => goesBy(order, id))).map((id) => `“${clip(id, 60)}”`);
+  const problem =
+    run && run !== run_id
+      ? `The address was made for run ${clip(run, 60)}, and this is run ${run_id}.`
+      : lacking.length && `The address names ${lacking.join(", ")}, which this run doesn't list.`;
+  say(byId("address-problem"), problem || "");
+  addEventListener("click", () => say(byId("address-problem"), ""), { once: true });
 }
 
 function listIn(text) {

@@ -4,7 +4,7 @@ import { Camera } from "./camera.js";
 import { paintChart } from "./chart.js";
 import { ACCENT, NOT_FINITE, Scale } from "./colours.js";
 import { byId, describe, make, sheet, surface } from "./dom.js";
-import { brief, count, moment, number, sentences, shortfall, withUnit } from "./format.js";
+import { brief, clip, count, moment, number, sentences, shortfall, withUnit } from "./format.js";
 import { paintAxes, paintColourBar } from "./paint.js";
 import { Plane } from "./plane.js";
 import { factsOf, isLine, isWindow, profileOf, tableOf } from "./results.js";
@@ -41,8 +41,11 @@ export class Answer {
     const canvas = paint && make("canvas");
     const rows = table && !paint ? firstRows(table) : [];
     const cut = table ? totalIfCut(table, reply) : [];
+    const placed = [args.field, ...["at", "start", "via", "end", "region"].map((name) => args[name])]
+      .filter(Boolean)
+      .map((it) => brief(it));
     const buttons = saveButtons({
-      name: () => [spec.name, view, args.field, "step", reply.step].filter((it) => it !== undefined).join(" "),
+      name: () => `${clip([spec.name, view, ...placed].join(" "), 120)} step ${reply.step}`,
       table: () => noted(stamped(table ?? factTable(facts), reply, withUnit("time", spec.time_unit), cut), note),
       picture: () => {
         const large = paint && sheet();
@@ -74,7 +77,7 @@ export class Answer {
     const mark = (at, text, colour) => (Array.isArray(at) ? [{ points: [plane.flatPoint(at)], text, colour }] : []);
     const value = `${typeof result.value === "object" ? "" : brief(result.value, 4)} ${result.unit ?? ""}`.trim();
     return [
-      ...mark(result.position, `${view} ${value} at step ${reply.step}`),
+      ...mark(result.position, `${view} ${value} at step ${reply.step}${reply.missing.length ? " (partial)" : ""}`),
       ...mark(result.nonfinite_position, "NaN or infinite", `rgb(${NOT_FINITE})`),
     ];
   }

@@ -1,6 +1,9 @@
 // Building the page. Strings become text nodes, never markup.
 
-export const byId = (id) => document.getElementById(id);
+/** The run's panels. They are in the document only while somebody is signed in. */
+export const panels = document.querySelector("main");
+
+export const byId = (id) => document.getElementById(id) ?? panels.querySelector(`#${id}`);
 
 export function make(tag, properties = {}, ...children) {
   const element = Object.assign(document.createElement(tag), properties);

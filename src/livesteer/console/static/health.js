@@ -8,6 +8,9 @@ const toneOf = (state) => TONES[state] ?? "bad";
 const SLOW_SHOWN = 4;
 const ms = (seconds) => `${number(1000 * seconds, 3)} ms`;
 
+/** The status's sentence about a resumed run that is repeating its past, if it is. */
+export const catchingUp = ({ problems }) => problems.find((text) => text.startsWith("catching up"));
+
 export function showState(state) {
   byId("state").textContent = byId("state").dataset.state = state;
   document.body.classList.toggle("offline", ["reconnecting", "not answering"].includes(state));
@@ -31,6 +34,7 @@ export function showConnected({ connections, users, uncounted }) {
 export function showStatus(status, objects) {
   const { step, time, step_s, attempt, overhead, budget } = status;
   showState(status.state);
+  say(byId("catching-up"), catchingUp(status) ? `The resumed run is ${catchingUp(status)}.` : "");
   say(
     byId("trouble"),
     ["running", "paused"].includes(status.state) ? clip(unwell(status).join("; "), 60) : "",
@@ -131,6 +135,6 @@ function troubles(status) {
   return [
     ...(holding_up.length && !dead_ranks.length ? [`Holding up the step: ${holding_up.join(", ")}`] : []),
     ...unwell(status),
-    ...problems.filter((text) => !Object.values(slow).includes(text)),
+    ...problems.filter((text) => !Object.values(slow).includes(text) && text !== catchingUp(status)),
   ].map((text) => clip(text, 300));
 }

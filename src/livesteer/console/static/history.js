@@ -1,7 +1,9 @@
-// Who changed what, and at which step and model time: the newest entries of the log, under the pending schedules.
+// Who changed what, and at which step and model time: the newest entries of the log, under those that
+// have more to do, which are the pending schedules and the running forcings.
 
 import { byId, make, say } from "./dom.js";
 import { EVERY_DIGIT, count, quantity, rankList } from "./format.js";
+import { catchingUp } from "./health.js";
 import { outline } from "./inputs.js";
 import { argumentWords, orderWords } from "./orders.js";
 
@@ -10,6 +12,11 @@ const REVISIONS_MS = 3000; // a resumed run can revise an outcome, and the statu
 const ORDERS = ["define", "track", "record", "alarm"];
 const TONES = { applied: "good", scheduled: "warn", cancelled: "quiet" };
 const WORDS = { missed: "touched nothing", partial: "applied only in part", not_applied: "not applied" };
+
+export const AHEAD = "The resumed run has yet to reach that step";
+
+/** Whether a step in the log is one that only an earlier attempt has reached. */
+export const isAhead = (step, status) => step > status.step && Boolean(catchingUp(status));
 
 export function fate(outcome, timeUnit) {
   if (!outcome) return { text: "waiting", clock: "", tone: "warn", detail: "" };
@@ -43,27 +50,31 @@ export class History {
     if (version === this.#shown) return;
     const pending = await this.#ask({ scheduled: true, after: 0, limit: RECORDS_MAX + 1 });
     const newest = await this.#ask({ limit: RECORDS_MAX });
+    const forcings = (await this.#ask({ forcings: true })).records;
     // A pending schedule has one record: its command, with its action's outcome. Among the newest it has one for each.
     const schedules = pending.records.slice(0, RECORDS_MAX);
     const entries = new Map(schedules.map((record) => [record.index, { own: record, action: record }]));
-    for (const record of newest.records)
+    for (const record of [...forcings, ...newest.records])
       entries.set(record.index, { ...entries.get(record.index), [record.outcome?.action ? "action" : "own"]: record });
     const isPending = ({ action }) => action?.outcome?.status === "scheduled";
-    const rows = [...entries.values()].sort((a, b) => isPending(b) - isPending(a) || b.own.index - a.own.index);
+    const isOpen = (row) => state !== "ended" && (isPending(row) || forcings.some((it) => it.index === row.own.index));
+    const rows = [...entries.values()].sort((a, b) => isOpen(b) - isOpen(a) || b.own.index - a.own.index);
     const fresh = rows.map((row) => {
       const { index, command } = row.own;
-      const item = Object.assign(entry(row, timeUnit), { onpointerenter: () => this.#point(regionsIn(command)) });
+      const item = Object.assign(entry(row, timeUnit, this.link.status), {
+        onpointerenter: () => this.#point(regionsIn(command)),
+      });
       const cancel = { className: "link steering", onclick: () => this.onCancel(index), ariaLabel: `Cancel #${index}` };
-      if (state !== "ended" && (isPending(row) || isFollowed(row, rows)))
-        item.append(make("button", cancel, "Cancel…"));
+      if (isOpen(row)) item.append(make("button", cancel, "Cancel…"));
       return item;
     });
     const list = byId("history");
     if (list.textContent !== fresh.map((row) => row.textContent).join("")) list.replaceChildren(...fresh);
+    const leftOut = newest.head - rows.length;
     const lacking = [
       (pending.cut || pending.records.length > RECORDS_MAX) &&
         `Only the first ${schedules.length} schedules are on top.`,
-      newest.cut && "Older commands are left out for their size.",
+      leftOut > 0 && `Older commands are left out: ${leftOut} of ${newest.head}. See \`livesteer history\`.`,
     ];
     say(byId("history-problem"), lacking.filter(Boolean).join(" "), "warn");
     this.#shown = rows.some(isPending) && state !== "ended" ? "" : version;
@@ -88,21 +99,9 @@ export class History {
 const regionsIn = ({ args, parts }) =>
   [args.region, args.args?.region, ...parts.flatMap(regionsIn)].filter((it) => Array.isArray(it) || it?.coordinates);
 
-/** Whether it is a forcing series that no later command has ended. */
-function isFollowed({ own: { index, command, outcome } }, rows) {
-  if (command.key || command.name !== "follow" || outcome?.status !== "applied") return false;
-  const [{ key, args }] = command.parts;
-  const [parameter] = Object.keys(args);
-  const sets = (it) =>
-    (it.key === key && it.name === "set" && (it.args[parameter] ?? null) !== null) || it.parts.some(sets);
-  const ends = (it) => sets(it) || (!it.key && it.name === "cancel" && it.args.index === index);
-  const isLater = ({ status, step }, other) => status === "applied" && (step > outcome.step || other > index);
-  return !rows.some(({ own, action }) => isLater((action ?? own).outcome ?? {}, own.index) && ends(own.command));
-}
-
 const isFiring = ({ key, name, args }) => !key && name === "all" && "alarm" in args;
 
-function entry({ own: { index, command, outcome }, action }, timeUnit) {
+function entry({ own: { index, command, outcome }, action }, timeUnit, status) {
   const { text, clock, tone, detail } = fate(action?.outcome ?? outcome, timeUnit);
   const [heading, first = "", ...lines] = inWords(command, timeUnit);
   const title = `#${index}, logged ${new Date(1000 * command.logged_at).toLocaleString()}`;
@@ -116,8 +115,11 @@ function entry({ own: { index, command, outcome }, action }, timeUnit) {
   row.append(make("div", { className: "quiet" }, first, make("span", { className: "end" }, clock)));
   row.append(...lines.map((line) => make("div", { className: "quiet" }, line)));
   if (tone === "bad") row.append(make("div", { className: tone }, detail));
+  if (isAhead((action?.outcome ?? outcome)?.step, status)) row.append(make("div", { className: "warn" }, `${AHEAD}.`));
   return row;
 }
+
+export const partWords = (part) => inWords(part).join(" ");
 
 /** What a command is, and then a line for its arguments or for each of its parts. */
 function inWords({ key, name, args, blob, more_blobs, parts, user }, timeUnit) {
@@ -137,7 +139,7 @@ function inWords({ key, name, args, blob, more_blobs, parts, user }, timeUnit) {
       `a series of ${count(points, "point")}`,
     ];
   }
-  const lines = parts.flatMap((part) => (part.key ? [inWords(part).join(" ")] : inWords(part).slice(1)));
+  const lines = parts.flatMap((part) => (part.key ? [partWords(part)] : inWords(part).slice(1)));
   if (isFiring({ key, name, args })) return [`fired at step ${args.step}`, `set by ${user}`, ...lines];
   if (name === "all") return [`${count(parts.length, "command")} together`, ...lines];
   if (ORDERS.includes(name)) return [`${name} “${args.name}”`, orderWords({ kind: name, args }, timeUnit), ...lines];

@@ -4,6 +4,7 @@
 
 import { byId, make, say } from "./dom.js";
 import { clip, count, quantity } from "./format.js";
+import { AHEAD, fate, isAhead, partWords } from "./history.js";
 import { hasSeries, isRecordedMap, orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { poll } from "./poll.js";
@@ -13,12 +14,15 @@ const ROWS_MAX = 50;
 const NAMED_MAX = 3; // of the alarms in the banner
 const MAP_SAMPLES = 10_000;
 const MAP_APART_S = 2;
+const SHORT = "has left out steps, as the budget was short; record less often, or raise the budget";
 const NOUNS = { alarm: "alarm", track: "track", record: "record", define: "field" };
 
 export class Kept {
   #objects = [];
   #orders = [];
   #alarms = []; // The log has them all, though a resumed run may have yet to come to some.
+  #outcomes = new Map(); // of fired alarms' actions, by attempt and index, once the run has come to them
+  #short = new Set(); // the indices of the records that have been seen to leave out steps
   #shown = "";
 
   constructor(link, map, plots, steer) {
@@ -43,10 +47,24 @@ export class Kept {
   async #readAlarms() {
     const orders = this.#orders.filter(({ kind, isForgotten }) => kind === "alarm" && !isForgotten);
     const mayHaveAny = orders.length || this.link.status?.attempt > 1;
-    this.#alarms = mayHaveAny ? (await this.link.ask("ListAlarms")).alarms : [];
+    const alarms = mayHaveAny ? (await this.link.ask("ListAlarms")).alarms : [];
+    for (const alarm of alarms) if (alarm.index) alarm.outcome = await this.#outcomeOf(alarm.index);
+    this.#alarms = alarms;
+    for (const index of this.link.status?.leaving_out ?? []) this.#short.add(index);
     this.plots.setFired(orders.filter((order) => this.#alarmOf(order)?.fired).map(({ index }) => index));
     say(byId("kept-problem"), "");
     this.#show();
+  }
+
+  /** The page must show a firing even while the log can't be read. */
+  async #outcomeOf(index) {
+    const { attempt, applied } = this.link.status;
+    const key = `${attempt}/${index}`;
+    if (this.#outcomes.has(key)) return this.#outcomes.get(key);
+    const page = await this.link.ask("History", { after: index - 1, limit: 1, timeout_s: 1 }).catch(() => null);
+    const outcome = page?.records[0]?.outcome;
+    if (outcome && outcome.step !== null && index <= applied) this.#outcomes.set(key, outcome);
+    return outcome;
   }
 
   #alarmOf({ kind, name, isForgotten }) {
@@ -62,8 +80,11 @@ export class Kept {
     if (shown !== this.#shown) byId("kept").replaceChildren(...rows);
     this.#shown = shown;
     byId("kept-filter").hidden = !wanted && this.#orders.length <= ROWS_MAX;
+    const { status } = this.link;
     const fired = this.#alarms.filter((alarm) => alarm.fired).sort((a, b) => b.step - a.step);
-    const words = fired.slice(0, NAMED_MAX).map((alarm) => `Alarm “${clip(alarm.name, 40)}” ${stateOf(alarm)}.`);
+    const words = fired
+      .slice(0, NAMED_MAX)
+      .map((alarm) => `Alarm “${clip(alarm.name, 40)}” ${stateOf(alarm, status)}.`);
     if (fired.length > NAMED_MAX) words.push(`${fired.length - NAMED_MAX} more fired earlier.`);
     if (byId("alarms").textContent !== words.join(" ")) say(byId("alarms"), words.join(" "));
   }
@@ -84,8 +105,12 @@ export class Kept {
     );
     const isStopped = (alarm ?? order).stopped_step != null;
     const tone = alarm?.fired || isStopped ? "bad" : alarm?.steps_missed ? "warn" : "good";
-    const isPaused = this.link.status?.state === "paused";
-    const state = alarm || isStopped ? [make("div", { className: tone }, stateOf(alarm ?? order, isPaused))] : [];
+    const { status } = this.link;
+    const state = [
+      order.parts.length && ["quiet", clip(`then ${order.parts.map(partWords).join("; ")}`, 300)],
+      (alarm || isStopped) && [tone, stateOf(alarm ?? order, status)],
+      this.#short.has(index) && !isStopped && !order.isForgotten && ["warn", SHORT],
+    ].flatMap((it) => (it ? [make("div", { className: it[0] }, it[1])] : []));
     return make(
       "li",
       { className: order.isForgotten ? "forgotten" : "", title: `#${index}, by ${user}, since step ${step}: ${words}` },
@@ -150,9 +175,11 @@ export class Kept {
   }
 }
 
-function stateOf({ fired, step, value, unit, steps_missed, problem, index, stopped_step }, isPaused = false) {
-  if (!fired && stopped_step != null) return `stopped at step ${stopped_step}, since it was too dear for the budget`;
+function stateOf({ fired, step, value, unit, steps_missed, problem, index, outcome, stopped_step }, status) {
+  if (!fired && stopped_step != null) return `stopped at step ${stopped_step}, since it cost too much for the budget`;
   const missed = steps_missed ? `; ${count(steps_missed, "step")} could not be tested${problem && `: ${problem}`}` : "";
-  if (!fired) return `armed${isPaused ? ", and next tested when the run goes on" : ""}${missed}`;
-  return `fired at step ${step}, with ${quantity(value, unit, 6)}${index ? `, and sent #${index}` : ""}${missed}`;
+  if (!fired) return `armed${status.state === "paused" ? ", and next tested when the run goes on" : ""}${missed}`;
+  const { text, tone, detail } = fate(outcome);
+  const action = index ? `, and sent #${index}: ${text}${tone === "bad" ? `: ${clip(detail, 200)}` : ""}` : "";
+  return `fired at step ${step}, with ${quantity(value, unit, 6)}${action}${missed}${isAhead(step, status) ? `. ${AHEAD}` : ""}`;
 }

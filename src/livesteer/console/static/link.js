@@ -31,6 +31,7 @@ export class Link extends EventTarget {
   isSignedOut = false; // until the user gives a link or token that is accepted
   status = null; // The newest.
   onOffer = () => {}; // It is given the user and secret of another tab, after `askOtherTabs`.
+  onEnding = () => {}; // It is given why the gateway has yet to end a session, or "".
   #login = new Login({ ended: () => this.#refuse(SIGNED_OUT), offered: (...offer) => this.onOffer(...offer) });
   #socket = null;
   #up = false;
@@ -40,6 +41,7 @@ export class Link extends EventTarget {
   #nextId = 1;
   #retry;
   #retryMs = 0;
+  #endAgain;
   #seen = [0, -1, 0];
 
   /** With null for a ticket or token, the tab goes on with its own session. */
@@ -55,6 +57,18 @@ export class Link extends EventTarget {
     this.#refuse(SIGNED_OUT);
   }
 
+  /** Whether the user chose to, unlike one whose session has lapsed. */
+  get hasSignedOut() {
+    return this.#login.refusal === SIGNED_OUT;
+  }
+
+  async #endSessions() {
+    const failure = await this.#login.endSessions().catch((error) => error);
+    clearTimeout(this.#endAgain);
+    if (failure) this.#endAgain = setTimeout(() => this.#endSessions(), RETRY_MS_MAX);
+    this.onEnding(failure?.message ?? "");
+  }
+
   askOtherTabs() {
     this.#login.askOtherTabs();
   }
@@ -63,6 +77,7 @@ export class Link extends EventTarget {
     clearTimeout(this.#retry);
     if (this.#socket?.onclose) this.#close();
     if (this.#login.hasEnded) this.#login.refused(SIGNED_OUT);
+    this.#endSessions();
     if (!this.#login.secret) {
       this.isSignedOut = true;
       return this.dispatchEvent(new CustomEvent("refused", { detail: this.#login.refusal }));
@@ -244,7 +259,7 @@ export class Link extends EventTarget {
   }
 
   #refuse(reason) {
-    this.#login.refused(reason);
+    this.#login.refused(this.#login.hasEnded ? SIGNED_OUT : reason);
     this.#connect();
   }
 

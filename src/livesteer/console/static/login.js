@@ -3,15 +3,18 @@
 // 1. A tab has one secret, and nothing to fall back on. If that is refused, the tab is signed out.
 // 2. Only the tab's own storage holds it. A new tab gets it from an open one, and only if the user chooses so.
 // 3. Signing out ends that user's visit, and with it the sessions of all their tabs, even closed ones that are restored.
+// 4. The browser keeps each session's receipt, which can only end it. It hands them in until a gateway has logged that.
 //
 // The key is of no use once the gateway's port has been let go, so a stranger who takes the port gains nothing from it.
-// Over HTTPS the browser checks who listens, so there a token is kept, and the page outlasts the job.
+// Over HTTPS the browser checks who listens, so there a token is traded for a key that lasts as long as the run.
 
 import { randomName } from "./wire.js";
 
 const IS_TLS = location.protocol === "https:";
-const isTicket = (secret) => secret.startsWith("lst_");
+const ENDING_MS = 4000;
+const RECEIPTS_MAX = 100; // in one request
 const visitOf = (user) => `visit/${user}`;
+const RECEIPT = "receipt/"; // and the receipt. Its value is its visit.
 
 /** The ticket or token in an address, or null if it has none. */
 export function secretIn(address) {
@@ -48,10 +51,10 @@ export class Login {
     [this.#given, this.#givenAt] = [secret, at];
   }
 
-  accepted({ user, key }) {
+  accepted({ user, key, lasting_key, receipt }) {
     if (this.#given === null) return;
-    const secret = IS_TLS && !isTicket(this.#given) ? this.#given : key;
-    Object.assign(sessionStorage, { user, secret, visit: (localStorage[visitOf(user)] ??= randomName()) });
+    const visit = (localStorage[RECEIPT + receipt] = localStorage[visitOf(user)] ??= randomName());
+    Object.assign(sessionStorage, { user, secret: (IS_TLS && lasting_key) || key, visit });
     this.#given = null;
   }
 
@@ -64,6 +67,21 @@ export class Login {
   endVisit(user) {
     localStorage.signedOutAt = Date.now();
     localStorage.removeItem(visitOf(user));
+  }
+
+  /** Has the gateway end the sessions of visits that are over. Throws if it can't. */
+  async endSessions() {
+    const stored = Object.entries(localStorage);
+    const visits = stored.filter(([name]) => name.startsWith(visitOf(""))).map(([, visit]) => visit);
+    const over = stored.filter(([name, visit]) => name.startsWith(RECEIPT) && !visits.includes(visit));
+    while (over.length) {
+      const names = over.splice(0, RECEIPTS_MAX).map(([name]) => name);
+      const body = JSON.stringify(names.map((name) => name.slice(RECEIPT.length)));
+      const options = { method: "POST", body, keepalive: true, signal: AbortSignal.timeout(ENDING_MS) };
+      const response = await fetch("sign-out", options).catch(() => null);
+      if (!response?.ok) throw new Error((await response?.json().catch(() => null))?.message ?? "it can't be reached");
+      for (const name of names) localStorage.removeItem(name);
+    }
   }
 
   askOtherTabs() {

@@ -1,6 +1,6 @@
 // Joining the panels to one connection.
 
-import { keepAddress, viewInAddress } from "./address.js";
+import { checkAddress, keepAddress, viewInAddress } from "./address.js";
 import { offerGis } from "./gis.js";
 import { showConnected, showState, showStatus } from "./health.js";
 import { History } from "./history.js";
@@ -66,6 +66,7 @@ const catalogue = poll(link, 3000, async () => {
     const view = awaitedView;
     awaitedView = null;
     map.setObjects(objects, fresh.orders);
+    if (view) checkAddress(view, link.session.run_id, fresh.orders);
     if (view) map.show(view);
     steer.setObjects(objects);
     kept.setObjects(objects, fresh.orders);
@@ -96,6 +97,6 @@ async function listOrders() {
 link.addEventListener("up", () => [status, catalogue, map.poller].forEach((poller) => poller.wake()));
 link.addEventListener("down", () => showState("reconnecting"));
 
-offerSignIn(link);
+offerSignIn(link, () => steer.sender.leave());
 steer.sender.resume();
-keepAddress(() => declared.length && map.spec && { ...map.view, plots: plots.sources });
+keepAddress(() => declared.length && map.spec && { ...map.view, plots: plots.sources, run: link.session.run_id });

@@ -148,8 +148,8 @@ export class MapView {
     const changed = (id, usual) => (byId(id).value === usual ? "" : byId(id).value);
     return {
       object: spec.name,
-      ...(track ? { track: track.id, when: isWhen } : { field }),
-      ...(timeline.step !== null && { record: timeline.record.id, step: timeline.step }),
+      ...(track ? { track: track.address, when: isWhen } : { field }),
+      ...(timeline.step !== null && { record: timeline.record.address, step: timeline.step }),
       ...(dimOf(spec) === 3 && { axis: byId("axis").value, layer: byId("offset").valueAsNumber }),
       ...(!camera.isHome && { x, y, zoom: Number(camera.zoom.toPrecision(5)) }),
       ...{ low: byId("low").value, high: byId("high").value, palette: changed("palette", this.#usualPalette) },

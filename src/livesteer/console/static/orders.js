@@ -5,15 +5,16 @@ import { EVERY_DIGIT, brief, number, quantity } from "./format.js";
 const WITHOUT_SERIES = ["window", "layout", "rows", "totals"];
 const NAMES = /`([^`]+)`|[\p{L}\p{N}_]+/gu;
 
-/** Its `id` is its name while it is in force. A forgotten one's also has its index, since the name is free again. */
-export function orderOf({ index, step, stopped_step, command: { name: kind, args, user } }) {
-  return { index, step, stopped_step, kind, args, user, name: args.name, id: args.name };
+/** A name can be used again, so its `address` also has its index. Its `id` is its name until it is forgotten. */
+export function orderOf({ index, step, stopped_step, command: { name: kind, args, user, parts } }) {
+  const { name } = args;
+  return { index, step, stopped_step, kind, args, user, parts, name, id: name, address: `${name} #${index}` };
 }
 
-export const asForgotten = (order) => ({ ...order, id: `${order.name} #${order.index}`, isForgotten: true });
+export const asForgotten = (order) => ({ ...order, id: order.address, isForgotten: true });
 
-/** An address may be older than a forgetting. Orders are listed so that the first to have a name is its newest. */
-export const goesBy = (order, id) => order.id === id || order.name === id;
+/** A typed address may have a bare name. Orders are listed so that the first to have a name is its newest. */
+export const goesBy = (order, id) => order.address === id || order.name === id;
 
 export const isRecordedMap = ({ kind, args }) =>
   kind === "record" && args.view === "window" && typeof args.args.field === "string";

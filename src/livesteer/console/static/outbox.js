@@ -1,12 +1,15 @@
 // The commands that this browser's tabs have yet to get into the log, oldest first.
 //
 // Tabs share it, so that their commands keep one order and a duplicated tab knows of a withdrawal. It is in IndexedDB,
-// whose transactions exclude each other across tabs. A record is {place, run_id, user, request, touched}.
+// whose transactions exclude each other across tabs. A record is {place, run_id, user, request, file}, where
+// `file` is a forcing's series that the gateway has yet to read.
 
 const STORE = "commands";
 const WITHDRAWN = "withdrawn";
 const WITHDRAWN_MAX = 100;
 let opened;
+
+export const isSameSender = (a, b) => a.run_id === b.run_id && a.user === b.user;
 
 const resultOf = (request) =>
   new Promise((resolve, reject) => {
@@ -32,7 +35,7 @@ async function transact(change) {
   });
 }
 
-export const add = (record) => transact((_, store) => void store.add({ ...record, touched: Date.now() }));
+export const add = (record) => transact((_, store) => void store.add(record));
 
 /**
  * Calls `change` on a client's record, which is deleted if that returns false. Resolves to the record and to the
@@ -42,12 +45,14 @@ export function update(client, change) {
   return transact((records, store) => {
     const record = records.find((each) => each.request.client === client);
     if (!record) return {};
-    if (change(record) === false) store.delete(record.place);
-    else store.put(record);
-    const first = records.find(({ run_id, user }) => run_id === record.run_id && user === record.user);
+    if (change?.(record) === false) store.delete(record.place);
+    else if (change) store.put(record);
+    const first = records.find((each) => isSameSender(each, record));
     return { record, ahead: first === record ? null : first };
   });
 }
+
+export const recordsOf = (session) => transact((records) => records.filter((each) => isSameSender(each, session)));
 
 export const remove = (client) => update(client, () => false);
 

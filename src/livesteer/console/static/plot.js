@@ -98,8 +98,9 @@ export class Plot {
 
   get #notes() {
     const { curve, map } = this;
+    const failure = !this.link.outage && !this.isFrozen && this.#failure;
     const isBesideAnother = curve.line && !this.isFrozen && !map.isLive;
-    return sentences(isBesideAnother && "Of the present, and not of the map shown", curve.caution, curve.note);
+    return sentences(isBesideAnother && "Of the present, and not of the map shown", curve.caution, curve.note, failure);
   }
 
   async #update(feed) {

@@ -97,7 +97,7 @@ export class Plots {
     const order = this.#orders.find((each) => goesBy(each, record) && hasSeries(each));
     const spec = this.#specOf(order ? order.args.object : object);
     if (!spec || typeof (field ?? "") !== "string") return null;
-    if (order) return Number.isSafeInteger(column) && column >= 0 ? { spec, order, column } : null;
+    if (order) return Number.isSafeInteger(column) && column >= 0 ? { spec, order, column, id: id?.toString() } : null;
     const isPoint = (point) => Array.isArray(point) && point.length === dimOf(spec) && point.every(Number.isFinite);
     const { start, end, via = [] } = line ?? flux ?? {};
     if (spec.traits.roams) return typeof id === "bigint" || Number.isInteger(id) ? { spec, id, field } : null;
@@ -139,7 +139,7 @@ export class Plots {
   }
 
   /**
-   * `source` is {spec, id, field?} for a point, {spec, field, at} for a place, {spec, order, column?} for a record, or
+   * `source` is {spec, id, field?} for a point, {spec, field, at} for a place, {spec, order, column?, id?} for a record, or
    * {spec, line} or {spec, flux} with that view's arguments.
    */
   add(source) {

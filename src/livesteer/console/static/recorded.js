@@ -5,7 +5,7 @@ import { number, quantity, sentences, withUnit } from "./format.js";
 import { asForgotten, orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { arrowAcross, pathOf, pointsOf } from "./results.js";
-import { Series, rowsOf } from "./series.js";
+import { Series, rowsOf, widthOf } from "./series.js";
 
 const REST_MS = 1000;
 const CHOICES_MAX = 2048;
@@ -24,21 +24,23 @@ export class Recorded {
   caution = "";
   #ending = "";
   #series;
+  #offered = new Set(); // A point stays among the choices once it has gone.
 
-  /** `column` counts from 0, in a record that has several numbers at each step. */
-  constructor({ spec, order, column = 0 }, link) {
+  /** `column` counts from 0, in a record that has several numbers at each step, or for each point's `id`. */
+  constructor({ spec, order, column = 0, id }, link) {
     Object.assign(this, { spec, order, name: order.name, places: placesOf(order, spec) });
-    this.#series = new Series(link, order, column);
-    const onchange = () => (this.#series = new Series(link, order, this.control.selectedIndex));
+    this.#series = new Series(link, order, column, id);
+    const onchange = () => (this.#series = new Series(link, order, ...this.control.selectedOptions[0].choice));
     this.control = make("select", { hidden: true, ariaLabel: "Which of its values", onchange });
   }
 
   get source() {
-    return { record: this.order.id, column: this.#series.column || undefined };
+    return { record: this.order.address, column: this.#series.column || undefined, id: this.#series.id };
   }
 
   get key() {
-    return JSON.stringify(this.source);
+    const { record, column, id } = this.source;
+    return JSON.stringify([record, column, id === this.control.options[0]?.choice[1] ? undefined : id]);
   }
 
   get reply() {
@@ -94,17 +96,23 @@ export class Recorded {
     if (page) this.#offerColumns(page);
   }
 
-  /** The plot may be thinned, so its CSV is read afresh. A gap is a row with no value, at its first and last step. */
+  /**
+   * The plot may be thinned, so its CSV is read afresh. A gap is a row with no value, at its first and last step.
+   * So are the steps that the store has dropped.
+   */
   async ready() {
     const [series, rows, gaps, origins] = [this.#series, [], new Set(), new Set()];
     let page = { more_from: null };
     do {
-      page = await series.read(page.more_from);
+      const since = page.more_from;
+      page = await series.read(since);
+      if (page.dropped_before > (since ?? this.order.step))
+        gaps.add(since ?? this.order.step).add(page.dropped_before - 1);
       if (origins.add(`${page.index}/${page.attempt}`).size > 1)
         throw new Error("the record has begun again meanwhile");
       if (rows.length + page.steps.data.length > SAVED_ROWS_MAX)
         throw new Error("it has over a million steps; save it with `livesteer series`");
-      for (const row of rowsOf(page, series.column)) rows.push(row);
+      for (const row of rowsOf(page, series)) rows.push(row);
       for (const step of page.gaps.flat()) gaps.add(step);
     } while (page.more_from !== null);
     for (const step of gaps) rows.push([step, null, null]);
@@ -124,8 +132,10 @@ export class Recorded {
 
   get #label() {
     const { view, args } = this.order.args;
-    const label = [view !== "probe" && view, args.field].filter(Boolean).join(" ");
-    return this.#series.page?.columns[this.#series.column] ?? label;
+    const { page, column, id, width } = this.#series;
+    const isOfOne = width === 1 && (args.ids?.data ?? args.ids)?.length === 1;
+    const point = id !== undefined && page?.ids && !isOfOne && pointWords(width, id, column);
+    return page?.columns[column] ?? [view !== "probe" && !point && view, point, args.field].filter(Boolean).join(" ");
   }
 
   #trace({ rows, gaps }, axis) {
@@ -143,11 +153,24 @@ export class Recorded {
     });
   }
 
-  #offerColumns({ values, steps, columns }) {
-    const length = Math.min(CHOICES_MAX, values.data.length / steps.data.length);
-    if (length === this.control.length) return;
-    const name = (i) => columns[i] ?? this.places[i]?.map((it) => number(it, 9)).join(", ") ?? `value ${i + 1}`;
-    this.control.replaceChildren(...Array.from({ length }, (_, i) => new Option(name(i))));
-    Object.assign(this.control, { hidden: length < 2, selectedIndex: this.#series.column });
+  #offerColumns(page) {
+    const { control, places } = this;
+    const name = (i) => page.columns[i] ?? places[i]?.map((it) => number(it, 9)).join(", ") ?? `value ${i + 1}`;
+    for (const id of page.ids ? Array.from(page.ids.data, String) : [undefined])
+      for (let i = 0; i < widthOf(page) && this.#offered.size < CHOICES_MAX; i++) {
+        if (this.#offered.has(`${id}/${i}`)) continue;
+        this.#offered.add(`${id}/${i}`);
+        const isChosen = id === this.#series.id && i === this.#series.column;
+        const option = new Option(
+          id === undefined ? name(i) : pointWords(widthOf(page), id, i),
+          undefined,
+          false,
+          isChosen,
+        );
+        control.append(Object.assign(option, { choice: [i, id] }));
+      }
+    control.hidden = control.length < 2;
   }
 }
+
+const pointWords = (width, id, column) => `id ${id}${width > 1 ? `, component ${column}` : ""}`;

@@ -81,12 +81,12 @@ function follow(spec) {
 function keptView(kind, spec) {
   const record = {
     name: NAME,
-    every: param("int", "Steps apart. With neither interval, every step is kept.", { unit: "steps" }),
+    every: param("int", "Steps apart. With neither interval, every step is due.", { unit: "steps" }),
     every_time: param("float", "Model time apart, in place of steps.", { unit: spec.time_unit }),
   };
   const alarm = { name: NAME, above: param("float", "It fires above this."), below: param("float", "Or below this.") };
   return kind === "record"
-    ? { doc: "Keep this view's answers from now on, whether or not anybody is connected.", params: record }
+    ? { doc: "Keep this view's answers from now on, even with nobody connected, as the budget allows.", params: record }
     : { doc: "Test this view at every step, and fire once, when it is above or below a limit.", params: alarm };
 }
 
@@ -120,14 +120,14 @@ export class RunForm {
   }
 
   /** What to submit. Throws if an input is unclear. */
-  async call(link) {
+  call() {
     const { spec, name: command } = this;
     const own = this.#own.read();
     for (const name of ["every", "every_time"])
       if (own[name] <= 0) throw new Error(`${name} must be above 0, or blank`);
     if (["forget", "cancel", "pause"].includes(command)) return { object: "", command, args: own };
     const call = { object: "", incarnation: spec.incarnation, command, args: { object: spec.name, ...own } };
-    if (command === "follow") return { ...call, ...(await readSeries(link, call.args)) };
+    if (command === "follow") return { ...call, ...forcingOf(call.args) };
     if (this.#view) Object.assign(call.args, { view: this.#view.name, args: this.#view.read() });
     if (this.#action) call.args.then = [this.#action.call()];
     return call;
@@ -177,11 +177,11 @@ export class RunForm {
   }
 }
 
-/** The gateway reads the file, by the rules of `livesteer follow`. */
-async function readSeries(link, { object, parameter, file, time_column, value_column, decimal }) {
+/** The gateway reads the file when the command's turn comes, and its series then replaces these arguments. */
+function forcingOf({ object, parameter, file, time_column, value_column, decimal }) {
   if (file.size > FILE_BYTES_MAX) throw new Error(`${file.name} is over 4 MiB; load it with \`livesteer follow\``);
   if (!time_column !== !value_column) throw new Error("Fill in both time_column and value_column, or neither");
   const columns = time_column && [time_column, value_column];
-  const body = { object, parameter, columns, decimal, name: file.name, data: await toBase64(file) };
-  return JSON.parse(await link.post("console/series", body));
+  const readFile = async () => ({ object, parameter, columns, decimal, name: file.name, data: await toBase64(file) });
+  return { args: { object, parameter, file: file.name }, readFile };
 }

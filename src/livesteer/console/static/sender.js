@@ -1,7 +1,10 @@
 // Sending a command exactly once. It keeps one identity, and is repeated until the log has answered.
 //
-// Until then the tab's storage holds it, so that a reload or a duplicate of the tab carries on. The outbox alone says
-// whether it may be sent: not before the browser's earlier commands are settled, and not once it has been withdrawn.
+// 1. A command has its place in the outbox from the moment that it is sent, and leaves only when it is the first there.
+// 2. It belongs to its user. If its tab is signed out, the tab with the next command sends it.
+// 3. It is withdrawn if its user presses Withdraw or Sign out, or if its tab has gone and another command is waiting.
+//
+// The tab's own storage names its command, so that a reload or a duplicate of the tab carries on.
 
 import { brief } from "./format.js";
 import { fate } from "./history.js";
@@ -12,12 +15,13 @@ import { encode, encodeMessage, parse, randomName } from "./wire.js";
 const PASSING = ["unavailable", "overloaded"];
 const STORED = "unsent";
 const ENDED_REST_MS = 2000;
-const TOUCH_MS = 1000;
-const ABANDONED_MS = 10_000; // without a touch, after which a command's tab counts as closed or signed out
+const UNANSWERED_MAX = 20; // A tab that has missed so many calls, half a second apart, counts as closed.
+const WITHDRAWING_MS = 700; // for a withdrawal to be sent before the connection closes
 const PROMPT_MS = 500; // A command that takes longer to be logged is shown, with Withdraw.
 const WHY = {
   pressed: "you pressed Withdraw",
-  overtaken: "its tab was closed, reloading, asleep or signed out for 10 s while another tab had a later command",
+  left: "you signed out",
+  overtaken: "its tab was closed, reloading or asleep for 10 s while another tab had a later command",
 };
 
 const nameOf = ({ object, command }) => (object ? `${object}.${command}` : command);
@@ -34,11 +38,19 @@ export class Sender {
   #unsent = null; // {run_id, user, request, timeUnit, inDoubt, position}
   #awaited = new Map(); // from the index of each logged command whose outcome is to come, to what it says
   #interrupt = () => {}; // ends the wait for the gateway
+  #tabs = new BroadcastChannel("senders");
+  #ahead = {}; // what is known of the tab with the earlier command: {client, unanswered, isSignedOut}
 
   constructor(link, on) {
     Object.assign(this, { link, on });
     link.addEventListener("up", () => outbox.forgetOtherRuns(link.session.run_id), { once: true });
     addEventListener("storage", () => this.busy && on.changed()); // Another tab may have withdrawn it.
+    // A tab is called, since a browser slows the timers by which a hidden one could report by itself.
+    this.#tabs.onmessage = ({ data: { called, answer } }) => {
+      if (called && called === this.#unsent?.request.client)
+        this.#tabs.postMessage({ answer: { client: called, unanswered: 0, isSignedOut: link.isSignedOut } });
+      if (answer && answer.client === this.#ahead.client) this.#ahead = answer;
+    };
   }
 
   get busy() {
@@ -54,8 +66,11 @@ export class Sender {
     return this.busy && Boolean(outbox.whyWithdrawn(this.#unsent.request.client));
   }
 
-  /** Resolves to whether the command was logged. Throws if it is not even tried. `call` is part of a Submit. */
-  async send(call, timeUnit, begun = this.on.begun) {
+  /**
+   * Resolves to whether the command was logged. Throws if it is not even tried. `call` is part of a Submit. A forcing
+   * also has `readFile`, which resolves to its record's `file`.
+   */
+  async send({ readFile, ...call }, timeUnit, begun = this.on.begun) {
     if (this.busy) throw new Error("Not sent: an earlier command is still being sent");
     const client = randomName();
     const seen = this.link.shown;
@@ -67,7 +82,7 @@ export class Sender {
       throw new Error(`Not sent again: the same command was still waiting, as #${newest}`);
     const { run_id, user, position } = this.link.session;
     const unsent = { run_id, user, request, timeUnit, inDoubt: false, position };
-    return this.#deliver(unsent, begun, () => outbox.add({ run_id, user, request }));
+    return this.#deliver(unsent, begun, async () => outbox.add({ run_id, user, request, file: await readFile?.() }));
   }
 
   /** Carries on with a command that the page was sending when it was last loaded. */
@@ -83,11 +98,22 @@ export class Sender {
     this.on.changed();
   }
 
+  /** Resolves to whether the user may sign out, which withdraws the commands that wait in any of their tabs. */
+  async leave() {
+    const waiting = (await outbox.recordsOf(this.link.session)).map(({ request }) => request).filter((it) => !it.void);
+    if (!waiting.length) return true;
+    const doubt = (it) => (it.born === undefined ? "" : " (the log may already have it, so see the history)");
+    const lines = waiting.map((it) => inFull(it) + doubt(it));
+    if (!confirm(["Sign out, and withdraw what is not yet confirmed?", ...lines].join("\n"))) return false;
+    for (const { client } of waiting) await outbox.withdraw(client, "left");
+    this.#interrupt();
+    await sleep(WITHDRAWING_MS);
+    return true;
+  }
+
   async #deliver(unsent, begun, prepare = () => {}) {
     const { client } = unsent.request;
     const tell = begun(nameOf(unsent.request));
-    const touch = () => outbox.update(client, (record) => void (record.touched = Date.now()));
-    const touching = setInterval(() => this.link.isSignedOut || touch(), TOUCH_MS);
     const delaying = setTimeout(() => ((this.#isDelayed = true), this.on.changed()), PROMPT_MS);
     this.#unsent = unsent;
     tell("Sending…", "quiet");
@@ -95,7 +121,6 @@ export class Sender {
     try {
       await prepare();
       sessionStorage.setItem(STORED, encode(unsent));
-      await touch();
       const index = await this.#repeat(unsent, tell);
       const tellFate = (text, tone, isLast) =>
         outbox.whyWithdrawn(client) === "pressed"
@@ -107,19 +132,17 @@ export class Sender {
       tell(error.message, "bad", true);
       return false;
     } finally {
-      clearInterval(touching);
       clearTimeout(delaying);
       sessionStorage.removeItem(STORED);
-      // Another user's record stays, so that their next command waits until this one can't come any more.
-      if (!this.#isAnothers(unsent)) await outbox.remove(client).catch(reportError);
+      // An absent user's record stays, so that their next command waits until this one can't come any more.
+      if (!this.#isAnothers(unsent) && !this.link.hasSignedOut) await outbox.remove(client).catch(reportError);
       [this.#unsent, this.#isDelayed] = [null, false];
       this.on.changed();
     }
   }
 
-  #isAnothers({ run_id, user }) {
-    const { session } = this.link;
-    return Boolean(session) && (session.run_id !== run_id || session.user !== user);
+  #isAnothers(unsent) {
+    return Boolean(this.link.session) && !outbox.isSameSender(this.link.session, unsent);
   }
 
   /** Resolves to the command's index. */
@@ -136,17 +159,20 @@ export class Sender {
       const interrupted = new Promise((resolve) => (this.#interrupt = resolve));
       const unlessInterrupted = (work) => Promise.race([work, interrupted]);
       try {
-        const { record, ahead } = await outbox.update(client, () => {});
+        const { record, ahead } = await outbox.update(client);
+        if (!record && request.args.file && request.command === "follow")
+          throw new Error(`Another tab has sent or withdrawn ${full}: see the history.`); // Only it had the series.
         // With no record, another tab has settled it. Only the log can say how, and a void copy asks without risk.
         request = record?.request ?? { ...request, born: unsent.position, void: true };
+        if (record) unsent.request = request;
         const mayHaveLeft = request.born !== undefined;
         if (request.void && !mayHaveLeft) throw unlogged();
-        if (this.#isAnothers(unsent)) {
+        if (this.#isAnothers(unsent) || (request.void && this.link.hasSignedOut)) {
           const doubt = mayHaveLeft ? " It may have been logged: see the history." : "";
           throw new Error(`${name} is no longer being sent, as the run or the user has changed.${doubt}`);
         }
         if (!mayHaveLeft) {
-          await unlessInterrupted(ahead ? this.#waitFor(ahead) : this.#christen(client));
+          await unlessInterrupted(ahead ? this.#waitFor(ahead) : this.#christen(record));
           continue;
         }
         if (record?.request.void && this.link.up) tell(`Asking the log to withdraw ${name}…`, "warn");
@@ -157,7 +183,8 @@ export class Sender {
         if (!(error instanceof Failure)) throw error;
         if (error.final) throw request.void ? unlogged() : error;
         if (!PASSING.includes(error.code)) {
-          if (unsent.inDoubt) error.message += ". An earlier copy may have been logged: see the history";
+          if (unsent.inDoubt && request.born !== undefined)
+            error.message += ". An earlier copy may have been logged: see the history";
           throw error;
         }
         unsent.inDoubt ||= error.code === "unavailable" && request.born !== undefined;
@@ -169,26 +196,38 @@ export class Sender {
   }
 
   /** A command leaves only with a position in the log, and one that has been withdrawn is never given one. */
-  async #christen(client) {
-    const position = await this.link.position();
-    await outbox.update(client, ({ request }) => void (request.void || (request.born ??= position)));
+  async #christen({ request: { client }, file }) {
+    const series = file && JSON.parse(await this.link.post("console/series", file));
+    const born = await this.link.position();
+    return outbox.update(client, (record) => {
+      if (record.request.void || record.request.born !== undefined) return;
+      Object.assign(record.request, series, { born });
+      delete record.file;
+    });
   }
 
-  /** Throws while another tab is sending the earlier command. If none is, it is withdrawn, lest it come later. */
-  async #waitFor({ request, touched }) {
-    const message = `another tab is still sending ${nameOf(request)}`;
-    if (Math.abs(Date.now() - touched) < ABANDONED_MS) throw new Failure({ code: "unavailable", message });
-    const { record } = await outbox.withdraw(request.client, "overtaken");
+  /** Throws while another tab is sending the earlier command. If no tab can, this one settles it in the log. */
+  async #waitFor(record) {
+    const [{ client }, full] = [record.request, inFull(record.request)];
+    if (this.#ahead.client !== client) this.#ahead = { client, unanswered: 0 };
+    this.#tabs.postMessage({ called: client });
+    if (++this.#ahead.unanswered > UNANSWERED_MAX) ({ record } = await outbox.withdraw(client, "overtaken"));
+    else if (!record.request.void && !this.#ahead.isSignedOut)
+      throw new Failure({ code: "unavailable", message: `another tab is still sending ${nameOf(record.request)}` });
     let ack = null;
     try {
+      if (record && !record.request.void) ({ record } = await this.#christen(record));
       if (record?.request.born !== undefined) ack = await this.link.ask("Submit", record.request);
     } catch (error) {
       if (!error.final && PASSING.includes(error.code)) throw error;
-      if (!error.final) return outbox.remove(request.client);
+      if (!error.final || !record.request.void) this.on.noted(`Another tab's ${full}: ${error.message}`);
+      if (!error.final) return outbox.remove(client);
     }
-    if (record && !ack && outbox.whyWithdrawn(request.client) === "overtaken")
-      this.on.noted(`Withdrawn: ${inFull(request)}, since ${WHY.overtaken}. It will never apply.`);
-    await outbox.remove(request.client);
+    const why = outbox.whyWithdrawn(client);
+    if (ack && why) this.on.noted(`Too late to withdraw ${full}: it is #${ack.index}.`);
+    else if (record && why === "overtaken")
+      this.on.noted(`Withdrawn: ${full}, since ${WHY.overtaken}. It will never apply.`);
+    await outbox.remove(client);
   }
 
   /** Waits for as long as it takes. Afterwards, the link's queries show the effect. */

@@ -6,12 +6,18 @@ import { count } from "./format.js";
 
 const ROWS_MAX = 20_000;
 
-/** The rows of one answer, for one column of its values. A missing value is null. */
-export function* rowsOf({ steps, times, values, mask }, column) {
-  const width = values ? values.data.length / steps.data.length : 0;
+/** How many numbers a step has, or in a record of points, how many each point has. */
+export const widthOf = ({ steps, values, ids }) =>
+  values?.data.length / steps.data.length / (ids?.data.length ?? 1) || 0;
+
+/** The rows of one answer, for one column of its values, or of those of the point `id`. A missing value is null. */
+export function* rowsOf(page, { column, id }) {
+  const { steps, times, values, mask, ids } = page;
+  const [width, point] = [widthOf(page), ids ? ids.data.findIndex((each) => `${each}` === id) : 0];
   for (let i = 0; i < steps.data.length; i++) {
-    const at = i * width + column;
-    yield [Number(steps.data[i]), times.data[i], column >= width || mask?.data[at] ? null : values.data[at]];
+    const at = (i * (ids?.data.length ?? 1) + point) * width + column;
+    const isMissing = column >= width || point < 0 || mask?.data[at];
+    yield [Number(steps.data[i]), times.data[i], isMissing ? null : values.data[at]];
   }
 }
 
@@ -19,13 +25,15 @@ export class Series {
   rows = [];
   gaps = []; // each as its first and last step
   page = null; // the newest answer that had a row
+  width = 0; // how many numbers each point has, in a record of points
+  droppedBefore = null;
   isThinned = false;
   #origin = "";
   #checks = 0;
 
-  /** With no `column`, it has only steps and times. */
-  constructor(link, { name, index }, column = null) {
-    Object.assign(this, { link, name, index, column });
+  /** With no `column`, it has only steps and times. A record of points takes a point's `id`, as text. */
+  constructor(link, { name, index }, column = null, id = undefined) {
+    Object.assign(this, { link, name, index, column, id });
   }
 
   read(since_step = null, more = {}) {
@@ -48,7 +56,15 @@ export class Series {
     this.#origin = origin;
     if (page.steps.data.length) this.page = page;
     this.gaps = [...this.gaps.filter(([, end]) => last !== null && end < last), ...page.gaps];
-    for (const row of rowsOf(page, this.column ?? 0)) {
+    if (page.ids?.data.length) this.width = widthOf(page);
+    // With no id, `column` counts through the numbers of the first points.
+    if (page.ids?.data.length && this.id === undefined)
+      [this.id, this.column] = [`${page.ids.data[Math.floor(this.column / this.width)]}`, this.column % this.width];
+    if ((this.droppedBefore = page.dropped_before) > this.rows[0]?.[0]) {
+      this.rows = this.rows.filter(([step]) => step >= page.dropped_before);
+      this.gaps = this.gaps.filter(([, end]) => end >= page.dropped_before);
+    }
+    for (const row of rowsOf(page, this)) {
       if (last === null || row[0] > last) this.rows.push(row);
       if (this.rows.length > ROWS_MAX) this.#thin();
     }
@@ -59,7 +75,7 @@ export class Series {
   get note() {
     const listed = this.gaps.slice(0, 2).map(([first, last]) => (first === last ? first : `${first}–${last}`));
     const more = this.gaps.length > 2 ? `, and ${count(this.gaps.length - 2, "more gap")}` : "";
-    const dropped = this.page?.dropped_before ?? null;
+    const dropped = this.droppedBefore;
     const notes = [
       listed.length && `Not recorded: steps ${listed.join(", ")}${more}.`,
       dropped !== null && `The store has dropped all before step ${dropped}.`,

@@ -1,11 +1,12 @@
 // The sign-in form, and who is signed in.
 
 import { viewInAddress, writeAddress } from "./address.js";
-import { byId, make } from "./dom.js";
+import { byId, make, panels, say } from "./dom.js";
 import { showState } from "./health.js";
 import { secretIn } from "./login.js";
 
-export function offerSignIn(link) {
+/** `mayLeave` resolves to whether signing out goes ahead. */
+export function offerSignIn(link, mayLeave) {
   /** The secret leaves the address, where it would be bookmarked or shown on a shared screen. */
   function openAddress(givenAt) {
     const secret = secretIn(location.hash);
@@ -38,7 +39,8 @@ export function offerSignIn(link) {
   });
   addEventListener("hashchange", () => (secretIn(location.hash) === null ? location.reload() : openAddress()));
   addEventListener("blur", () => (chosen = null));
-  byId("sign-out").onclick = () => link.signOut();
+  byId("sign-out").onclick = async () => (await mayLeave()) && link.signOut();
+  link.onEnding = (problem) => say(byId("ending"), problem && `Still signing out at the gateway: ${problem}.`, "warn");
   byId("login").onsubmit = (event) => {
     event.preventDefault();
     const text = byId("token").value.trim();
@@ -53,6 +55,9 @@ function show(session) {
   byId("user").textContent = !session ? "" : session.can_steer ? session.user : `${session.user} (watching)`;
   document.body.classList.toggle("watching", !session?.can_steer);
   document.body.classList.toggle("signed-out", !session);
-  document.querySelector("main").hidden = byId("sign-out").hidden = !session;
+  panels.hidden = byId("sign-out").hidden = !session;
+  if (!session) for (const id of ["vitals", "alarms", "run-fate"]) byId(id).replaceChildren();
+  if (!session) panels.remove();
+  else if (!panels.isConnected) byId("login").after(panels);
   byId("login").hidden = Boolean(session);
 }

@@ -22,7 +22,6 @@ export class Steer {
   #built = ""; // the declaration that the form was made from
   #turn = 0; // An answer is shown only if nothing has been changed or asked since its question.
   #paused = false;
-  #isReading = false; // a file, for the command that is about to be sent
 
   constructor(link, map, onApplied) {
     Object.assign(this, { link, map, answer: new Answer(map) });
@@ -172,14 +171,14 @@ export class Steer {
   }
 
   #enable() {
-    const held = this.#form?.isCommand && (this.sender.busy || this.#paused || this.#isReading);
+    const held = this.#form?.isCommand && (this.sender.busy || this.#paused);
     byId("arguments").disabled = this.#forbidden;
     byId("action").disabled = !this.#spec;
     byId("send").disabled = !this.#form || !this.#spec || this.#forbidden || held;
     const { delayed, isWithdrawn } = this.sender;
     const signedOut = isWithdrawn
       ? " It won't be sent again, but the log may have it. Sign in here again to find out."
-      : " It is sent if the same user signs in here again.";
+      : " It is sent if the same user signs in here again, or steers from another tab.";
     const when = this.link.isSignedOut ? signedOut : "";
     byId("unsent").hidden = !delayed;
     byId("unsent-words").textContent = delayed && `Not yet confirmed: ${delayed}.${when}`;
@@ -205,10 +204,7 @@ export class Steer {
   }
 
   async #command(form) {
-    const [{ texts }, reading] = [form, form.call(this.link)];
-    this.#isReading = true;
-    this.#enable();
-    const call = await Promise.resolve(reading).finally(() => ((this.#isReading = false), this.#enable()));
+    const [{ texts }, call] = [form, form.call()];
     this.#paused = true;
     setTimeout(() => ((this.#paused = false), this.#enable()), PAUSE_MS);
     if ((await this.sender.send(call, form.spec.time_unit)) && form.keeps) form.clear(texts);

@@ -24,7 +24,10 @@ export class Timeline {
     byId("moment").oninput = () => this.#move(this.#rows[byId("moment").valueAsNumber]?.[0] ?? null);
     byId("live").onclick = () => this.#move(null);
     byId("play").onclick = () => this.#move(this.step ?? this.#rows[0]?.[0] ?? null, !this.isPlaying);
-    byId("record").onchange = () => (this.seek(byId("record").value, this.step), onMove());
+    byId("record").onchange = () => (
+      this.seek(this.#records[byId("record").selectedIndex].address, this.step),
+      onMove()
+    );
   }
 
   /** Follows the map's choice. */
@@ -45,14 +48,16 @@ export class Timeline {
       : `No past maps of ${clip(field, 40)} are being kept.`;
     // Whoever is looking at a record's past stays there, even once it has been forgotten.
     const shown = this.#records.find(({ index }) => index === this.record?.index);
-    this.seek(this.step !== null || !shown?.isForgotten ? shown?.id : null, this.step);
+    this.seek(this.step !== null || !shown?.isForgotten ? shown?.address : null, this.step);
   }
 
+  /** A step is of one record, so if the run has no such record, the present is shown. */
   seek(id, step = null) {
-    const record = this.#records.find((order) => goesBy(order, id)) ?? this.#records[0] ?? null;
+    const named = this.#records.filter((order) => goesBy(order, id));
+    const record = named.find((order) => order.step <= (step ?? Infinity)) ?? named[0] ?? this.#records[0] ?? null;
     if (record?.index !== this.record?.index) this.#series = record && new Series(this.link, record);
     this.record = record;
-    this.step = record && step;
+    this.step = record && (!id || named.length) ? step : null;
     this.isPlaying &&= this.step !== null;
     byId("record").value = record?.id;
     this.#show();
@@ -110,11 +115,11 @@ export class Timeline {
       byId("past-note"),
       sentences(
         this.record?.isForgotten && "These maps are no longer being recorded",
+        this.step !== null && this.wanted > this.step && `Step ${this.step} is before the oldest map`,
         this.#series?.note,
         this.#failure,
       ),
       this.#failure ? "bad" : "warn",
     );
-    byId("past-note").title = byId("past-note").textContent;
   }
 }

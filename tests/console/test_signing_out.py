@@ -1,0 +1,127 @@
+"""Signing out ends the session at the gateways, and leaves nothing in the page."""
+
+from __future__ import annotations
+
+import pytest
+from playwright.sync_api import expect
+
+from livesteer.cli.console import console_link
+from livesteer.front import tokens
+from tests.console.support import SALTMARSH, Console
+from tests.support import wait_until
+
+
+def status_of(page, url, key=None):
+    """None while the gateway can't be reached."""
+    try:
+        return page.request.get(url, headers={"Authorization": f"Bearer {key}"} if key else {}).status
+    except Exception:
+        return None
+
+
+def tile_of(console):
+    console.press("Contours")
+    console.press("Get an address for XYZ tiles")
+    expect(console.page.locator("#tiles")).to_be_visible()
+    address = console.page.input_value("#tiles")
+    console.press("Close")
+    return address[address.index("/tiles/") :].format(z=0, x=0, y=0)
+
+
+@pytest.mark.parametrize(("gateways", "given"), [(1, "link"), (3, "link"), (3, "token over HTTPS")])
+def test_the_keys_and_tiles_of_all_tabs_end_at_every_gateway_for_good(start_cluster, browser, gateways, given):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH, gateways=gateways)
+    secure = f"{cluster.urls[0].replace('http', 'https')}/#token={cluster.token}"
+
+    def sign_in(profile):
+        (page := profile.new_page()).goto(console_link(cluster.connection) if given == "link" else secure)
+        console = Console(page).drawn()
+        return console, page.evaluate("location.origin"), page.evaluate("sessionStorage.secret"), tile_of(console)
+
+    with browser.new_context(ignore_https_errors=True) as own, browser.new_context(ignore_https_errors=True) as other:
+        tabs, colleague = [sign_in(own), sign_in(own)], sign_in(other)
+        page = tabs[0][0].page
+
+        def statuses(*sessions):
+            keys = [status_of(page, f"{url}/api/objects", key) for _, url, key, _ in sessions]
+            return {*keys, *[status_of(page, url + tile) for *_, tile in sessions for url in cluster.urls]}
+
+        assert statuses(*tabs) == {200}
+        tabs[1][0].page.close()
+        tabs[0][0].press("Sign out")
+        wait_until(lambda: statuses(*tabs) == {401, 403})
+        wait_until(lambda: not page.evaluate("Object.keys(localStorage).some(it => it.startsWith('receipt/'))"))
+        for index in range(gateways):
+            cluster.restart(f"gateway{index}")
+        cluster.wait_ready()
+        wait_until(lambda: statuses(colleague) == {200})  # The colleague has the same token.
+        assert statuses(*tabs) == {401, 403}
+
+
+def test_a_page_that_was_given_a_token_over_https_outlasts_the_job(start_cluster, browser):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH)
+    with browser.new_context(ignore_https_errors=True) as profile:
+        (page := profile.new_page()).goto(f"{cluster.urls[0].replace('http', 'https')}/#token={cluster.token}")
+        console = Console(page).drawn()
+        cluster.close()
+        console.shows("#state", "reconnecting")
+        start_cluster(cluster.folder, nodes=1, ranks=1, resume=True, saltmarsh=SALTMARSH)
+        console.shows("#state", "running")
+
+
+def test_a_sign_out_during_an_outage_says_so_and_is_delivered_later(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH)
+    console = Console(page).open(cluster)
+    key = page.evaluate("sessionStorage.secret")
+    cluster.hold("gateway0")
+    console.shows("#state", "reconnecting")
+    console.press("Sign out")
+    console.shows("#ending", "Still signing out")
+    cluster.release("gateway0")
+    expect(page.locator("#ending")).to_be_hidden()
+    assert status_of(page, f"{cluster.urls[0]}/api/objects", key) == 401
+
+
+def test_only_a_receipt_ends_anything_and_it_ends_a_copy_of_the_session_too(start_cluster, browser, page):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH)
+    console, address = Console(page).open(cluster), f"{cluster.urls[0]}/sign-out"
+    key, digest = page.evaluate("sessionStorage.secret"), tokens.digest_of(cluster.token)
+    assert page.request.post(address, data=[digest, f"{digest}.{key[-64:]}", key, "é."]).status == 204
+    assert [page.request.post(address, data=it).status for it in ("{}", "", ["x" * 20_000])] == [400] * 3
+    assert {status_of(page, f"{cluster.urls[0]}/api/objects", it) for it in (key, cluster.token)} == {200}
+    with browser.new_context() as elsewhere:
+        (copy := Console(elsewhere.new_page())).open(cluster, key)
+        console.press("Sign out")
+        copy.shows("#login-problem", "signed out")
+
+
+def test_sign_out_asks_about_waiting_commands_withdraws_them_and_leaves_a_clean_form(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH)
+    first, second = Console(page).open(cluster), Console(page.context.new_page()).open(cluster)
+    first.form("breach", "set", inflow=111)
+    first.send("applied")
+    first.shows("#history", "inflow=111")
+    asked = []
+    page.on("dialog", lambda it: (asked.append(it.message), it.accept() if asked[1:] else it.dismiss()))
+    cluster.stop("gateway0")
+    try:
+        for console, inflow in ((first, 222), (second, 333)):
+            console.form("breach", "set", inflow=inflow)
+            console.page.click("#send")
+            console.shows("#unsent", f"inflow={inflow}")
+        first.press("Sign out")
+        wait_until(lambda: page.title() and asked)
+        assert "inflow=222" in asked[0] and "inflow=333" in asked[0] and page.is_visible("#unsent")
+        first.press("Sign out")
+        for console in (first, second):
+            console.shows("#state", "signed out")
+            expect(console.page.locator("#unsent")).to_be_hidden()
+            assert "inflow" not in console.page.content()
+    finally:
+        cluster.cont("gateway0")
+    page.fill("#token", cluster.token)
+    first.press("Connect")
+    first.drawn().form("breach", "set", inflow=444)
+    first.send("#2 applied")
+    with cluster.connect() as run:
+        assert [it.command.args["inflow"] for it in run.history()] == [111, 444]
