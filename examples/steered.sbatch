@@ -23,6 +23,7 @@
 #
 # The run's folder, and so its command log, may be on NFS or Lustre. A second job is refused while the first is
 # running or suspended, and takes over from one that has ended or is unreachable. If `init` asks for --gone, set GONE.
+# If a job ended before its gateway started, the next asks you to run `livesteer adopt` once.
 set -euo pipefail
 
 # After `sbatch --export=...`, srun would otherwise pass on only the variables that were named there.

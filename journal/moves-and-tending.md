@@ -22,6 +22,8 @@ The third was [added later](restores-lose-nothing-unasked.md), since a log that 
 
 ### Who must speak
 
+[The log's home](one-home.md) has since replaced the rules of this section.
+
 After a lone gateway's move, a folder [can't know](bugs/bug-811-correcting-a-move-is-refused.md) whether it has been copied. I had hoped that a simpler rule would remove that refusal, and none can. Somebody has to say.
 
 | Who | When | Verdict |

@@ -1,6 +1,6 @@
 # Bug 1310: a stopped run's backup is stale in a copy that no gateway used
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing the fix of [bug 1305](bug-1305-copied-disks-count-as-present.md). The folder was copied for a node in mid-run. Once all roles had ended, `backup` there exited with 0 and had 3 of 8 commands. Release cdf9a99a has it too.
 
@@ -18,6 +18,8 @@ Then the backup took the records of an original whose log was level, and counted
 A model, testing the fix, lost 5 of 9 commands in two cases that it had left out: a folder of `livesteer run`, and any `--data`, which had counted as the word. Both now follow the rule. So does an export, which had counted as whole.
 The same tester lost 48 of 81 rows where a running etcd vouched for a copy's records. Those no longer count as read.
 
-**Test.** The last six in `tests/launch/test_moving_under_load.py`, of which the very last is expected to fail, and those with `copy` in their names in `tests/launch/test_restored_past.py`.
-
 **Cost.** A folder that was moved to another file system, and not used since, gives a backup that needs the word.
+
+**Final fix.** [The log has one home](../one-home.md). `backup` now fails in the first history too, and names `livesteer adopt`, which is the person's word that parts the two. A folder that was put back at its own path needs none.
+
+**Test.** The last six in `tests/launch/test_moving_under_load.py`, of which the very last failed before.

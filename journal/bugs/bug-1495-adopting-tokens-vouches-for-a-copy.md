@@ -1,6 +1,6 @@
 # Bug 1495: `token adopt` makes a stale copy pass for the original
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing the fix of [bug 1310](bug-1310-backup-in-an-unused-copy.md), of which it is a case that remains.
 
@@ -21,3 +21,7 @@ Found by a model, testing the fix of [bug 1310](bug-1310-backup-in-an-unused-cop
 - Restoring a fresh backup of such a folder is refused, until a gateway has started in it or `backup` is given `--data`. That is an expected failure in the same file.
 - After `init --resume` in an up-to-date copy, `backup` exits with 2 and says that the original has gone on. The file restores whole.
 - Seen once: starting the roles in a stale copy makes it count as used, and its backup then drops the original's later commands in silence. No fix has been tried, and it has no test.
+
+**Final fix.** [The log has one home](../one-home.md), which ends all three. A stale copy starts no log, a folder that was put back is still the home, and `init --resume` in a level copy takes the home over.
+
+**Final tests.** `test_a_folder_that_was_put_back_in_place_gives_a_whole_backup`, in `tests/launch/test_restored_past.py`, and `test_a_copy_that_is_behind_does_not_disturb_the_living_gateway`, in `tests/launch/test_home.py`.

@@ -1,6 +1,6 @@
 # Bug 1497: a station that was replaced in a copy vouches in the first folder
 
-State: open
+State: fixed
 
 Found by a model, testing the fix of [bug 1312](bug-1312-frozen-station-vouches.md), of which it is a case that remains.
 
@@ -8,6 +8,6 @@ Found by a model, testing the fix of [bug 1312](bug-1312-frozen-station-vouches.
 
 **Cause.** The successor told a station that the first folder doesn't know.
 
-**Left to try.** Delete the stations' word, so that correcting a mistyped host always needs `--gone`. Letting only the first stations count would bring back [bug 1492](bug-1492-successor-waits-for-lost-stations.md). It was found too late to try either.
+**Fix.** [The log has one home](../one-home.md), and no station is asked. `replace` in the first folder refuses, with or without `--gone`, until the successor has started there or a person has run `livesteer adopt`.
 
-**Test.** `test_a_station_that_was_replaced_in_the_copy_does_not_vouch`, in `tests/launch/test_replacing.py`, is expected to fail.
+**Test.** `test_a_station_that_was_replaced_in_the_copy_does_not_vouch`, in `tests/launch/test_replacing.py`, failed before.

@@ -8,4 +8,6 @@ The fix of [bug 861](bug-861-revoked-token-comes-back-from-a-copy.md) caused it.
 
 **Why it stays.** A copy is known by the inode that `cluster.json` records, and those releases recorded none. So the original and a copy from before a revocation have the same bytes. To trust one is to trust both, which was bug 861.
 
-**Test.** `test_init_alone_keeps_the_tokens_of_8e7a9b2_in_their_own_folder`, in `tests/front/test_earlier_tokens.py`, is expected to fail.
+**The cure.** `livesteer adopt`, which [a moved folder needs anyway](../one-home.md), keeps the tokens too.
+
+**Test.** `test_one_adopt_keeps_the_tokens_of_8e7a9b2_in_their_own_folder`, in `tests/front/test_earlier_tokens.py`.

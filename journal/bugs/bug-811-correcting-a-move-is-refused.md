@@ -10,6 +10,6 @@ Found by a model, testing the fixes of bugs 804 to 808. The fix of bug 807 cause
 The first folder has the same bytes in both, and the host refuses calls in both. So whatever goes on in the first history drops acked commands in the second. The finders' scripts for this bug and for [bug 807](bug-807-move-goes-on-with-a-log-left-behind.md) are those two histories.
 Only a person's word can part them, and [the decision](../moves-and-tending.md#who-must-speak) is about whose.
 
-`replace` can [ask the stations](bug-1312-frozen-station-vouches.md). One that has served no gateway can't say, since it may have been restarted in an earlier copy after the successor ran.
+**The cure.** [The log has one home](../one-home.md). The stations are no longer asked, and `--gone` no longer counts as that word. Both tools refuse and name `livesteer adopt`, after which they go on.
 
-**Test.** `test_a_move_to_a_wrong_host_can_be_corrected`, in `tests/launch/test_moving.py`, is expected to fail. So is `test_a_station_that_has_served_no_gateway_can_vouch_too`, in `tests/launch/test_replacing.py`.
+**Test.** `test_a_move_to_a_wrong_host_can_be_corrected`, in `tests/launch/test_moving.py`, and `test_a_wrong_successor_is_corrected_after_adopt`, in `tests/launch/test_replacing.py`.

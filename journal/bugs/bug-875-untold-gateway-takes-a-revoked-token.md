@@ -14,3 +14,5 @@ If none was, no fix is possible: the gateway's folder, log and messages are the 
 **Test.** `test_a_lone_gateway_that_could_not_be_told_refuses_the_token`, in `tests/system/test_revoking_for_good.py`, is expected to fail.
 
 **Cost.** None.
+
+Where the gateway's copy can be read, the failure of `token revoke` now names it as [the log's home](../one-home.md). See the last test in `tests/launch/test_home.py`.

@@ -1,0 +1,71 @@
+# A lone gateway's log has one home
+
+## The problem
+
+Any copy of a run's folder could start a gateway and ack commands. `backup`, `init` and `replace` then guessed which copy was the newest, from inodes, marks and what the stations remembered. But the commands are lost when the second folder starts, and that start also wiped out the evidence.
+
+Three scripts with real processes showed it in release f1502234. A backup and restore in a stale copy kept 1 of 5 acked commands ([bug 1495](bugs/bug-1495-adopting-tokens-vouches-for-a-copy.md)). `replace` gave a successor 1 of 2 ([bug 1497](bugs/bug-1497-replaced-station-vouches.md)). And after a run had gone on in a copy, a job in the first folder ran with 1 of 5, with no fault at all.
+
+## The rule
+
+The log's file says where it lives, and only that file acks. [The manual](../docs/how-to/log.md#the-logs-home) has the cases, and `log/home.py` the code.
+
+A handover writes the new home into the old file, under its owner lock, and only if the file's home and last record are still those that were compared. So the old file needs no state of its own. It is now a copy, which is refused once it is behind, and which points to the folder to use.
+
+## Choices
+
+The options that lost were weighed on paper, unless it says otherwise.
+
+| Question | Options | Verdict |
+|---|---|---|
+| Where is the home kept? | A file beside the marks | A sketch did that. It could not fence a living gateway |
+| | A record in the chain | A start would change the log, so a copy that had only started would have parted from its backup |
+| | A table in the log's file | Chosen. It has the log's lock and transactions, and backups don't carry it |
+| What names a folder? | Its inode | `tar` changes it, and two machines' disks can give the same number |
+| | Its path | A mid-run copy at the same path on another machine would give a stale backup that passes for whole |
+| | Its path, and also the same machine or the same inode | Chosen. The inode never makes a new path the home. It can only ask for `adopt` |
+| Does `adopt` begin an epoch? | Yes, as a restore does | That renames the log and restarts every role, which is too much for a mistyped host or a renamed folder |
+| | No | Chosen. A checkpoint that holds commands which the log lacks is still refused by its hash |
+| Does `--gone` count as `adopt`? | Yes, as it did | In bug 1497 the successor is truly gone, so an honest `--gone` would give the next one an older log |
+| | No | Chosen. There is one cure, and each refusal names it |
+| What does a refused gateway do? | It ends | A job would then run unsteered |
+| | It answers queries, and refuses commands and resumes | Chosen, as for a damaged log |
+
+A log of formats 1 to 5 has no table, but its mark says where it was last written. If that file can be read, it is treated as the home. If not, the log opens as it did before.
+
+## What the seeded operator found
+
+`tests/simulator/homes.py` plays 40 moves for each seed with the real commands and log, on three machines that have a shared disk and their own. It copies, renames, untars, starts, backs up, restores, replaces and adopts. It checks that every ack follows all earlier ones, that a backup which succeeds is whole, that a restore names what it drops, and that the newest folder goes on after one `adopt` at most.
+
+| Code | Seeds that failed |
+|---|---|
+| Release f1502234, with no `adopt` | 20 of 24: 8 forks, 3 stale backups, and 9 moves with an older log, which count those that were given `--gone` |
+| The first build of this rule | 2 of 24. After the first fix below, 18 of 150 |
+| With the next two fixes | 11 of 150 |
+| With all four | 0 of 200 |
+
+1. A home that had been handed to a host was copied there, and then renamed. Both files went on. A renamed home now needs `adopt`.
+2. `replace` and `init --resume` moved a gateway out of a folder that no gateway had used, so its successor began an empty log. They now ask for `adopt`.
+3. A second `init --resume` to the same host passed, though the gateway had run there in a copy. It now asks too.
+4. A copy from before the first start began the run again, once the first folder had been renamed. On the machine where `init` ran, such a copy now needs `adopt`.
+
+I had guessed that the log's own table would be enough. It isn't, since the most usual copy is made before any log exists. So `cluster.json` names the folder that `init` wrote, and that is the home until a gateway starts.
+
+## What it costs
+
+A gateway reads its log once more as it starts. That took 0.8 ms for a closed log. A log that was in use is copied first, which took 6 ms for a small one and 150 ms for one of 92 MiB. These are medians of five, on a busy machine. An ack costs nothing more.
+
+The source grew by about 315 lines, where I had hoped to delete 250. The stations' word and the search for an original went. These stayed, because each guards something that a lone log's home doesn't cover:
+
+- The inodes in marks, for the members' disks and records of a run on etcd.
+- The birth times of tokens' files, which keep a folder that was put back from reviving a revoked token.
+- The probe by which a spare proves that it shares a serving gateway's arrays and records.
+- The several folders that a restore reads, after a rehearsal.
+
+## What no file can show
+
+- An older copy that is put in the home's place looks like the home.
+- A home that was out of reach during `adopt` doesn't know of it. A restore into another folder leaves the old home usable too, since it may be a rehearsal.
+- A log that was handed to a host may be taken there by two copies, if neither can read the home. That includes copies from before the first start, unless `init` ran on that host.
+- `tend` replaces a gateway that has never used its folder, since the host may have been lost before it started.
+- A copy whose log is level may lack the home's newest records and tracks. They stay in the old folder.
