@@ -9,6 +9,7 @@ from itertools import product
 
 import numpy as np
 import pytest
+import shapely
 
 from livesteer import BadRequest, Field, Region
 from livesteer.client import put_back
@@ -138,6 +139,19 @@ def has_gap(scene, region):
     return False
 
 
+def slips_through(scene, region):
+    """Whether it passes between two neighbouring centres of some level, and holds neither."""
+    shape = shapely.geometry.shape(region) if isinstance(region, dict) else shapely.box(*np.clip(region, -9, 99))
+    for level in {it.level for it in scene.patches}:
+        xs, ys = [(np.arange(-1, (SIDE << level) + 1) + (1 - it) / 2) / 2**level for it in scene.extra]
+        at = np.stack(np.meshgrid(xs, ys), -1)
+        for links in (np.stack([at[1:], at[:-1]], 2), np.stack([at[:, 1:], at[:, :-1]], 2)):
+            is_out = ~Region.parse(region).contains(links[..., 0], links[..., 1]).any(2)
+            if shape.intersects(shapely.linestrings(links[is_out])).any():
+                return True
+    return False
+
+
 @pytest.mark.parametrize("seed", range(60))
 def test_a_write_reaches_each_of_its_cells_once_or_says_that_it_has_not(seed):
     scene = Scene(seed, **({"nested": True, "levels": 3, "association": "element"} if seed % 3 == 0 else {}))
@@ -158,14 +172,19 @@ def test_a_write_reaches_each_of_its_cells_once_or_says_that_it_has_not(seed):
             chosen = scene.chosen(patch, region)
             patch.expected[chosen] = patch.expected[chosen] + times * value if name == "add" else value
         scene.check()
+        hidden, gaps = (result.shortfall.hidden, result.shortfall.gaps) if result.fate == "partial" else (0, 0)
+        if gaps:
+            assert slips_through(scene, region)
+            assert any(Region.parse(region).contains(*scene.places(it)).any() for it in scene.patches)
         if result.fate in ("rejected", "partial"):
-            assert scene.nested and ("finer patch" in result.error or result.shortfall.hidden)
+            assert gaps or hidden or "finer patch" in result.error
+            assert scene.nested or not (hidden or result.error)
         else:
             assert result.fate == (
                 "applied" if any(scene.chosen(it, region).any() for it in scene.patches) else "missed"
             )
         if scene.association == "element" and not scene.masked and result.fate != "rejected":
-            assert (result.fate == "partial") == has_gap(scene, region)
+            assert bool(hidden) == has_gap(scene, region)
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -217,11 +236,14 @@ def test_after_a_regrid_a_cell_takes_only_what_covered_it(seed):
         rasters[(patch.level, 0, *box)] = np.kron(np.where(patch.wet, patch.cells, np.nan), np.ones((scale, scale)))
         rasters[(patch.level, 1, *box)] = 1
     for patch in scene.patches:
-        scale, picture = finest >> patch.level, rasters[0, 0]
-        for values, covered in rasters[1 : patch.level + 1 if scene.nested else None]:
-            picture = np.where(covered == 1, values, picture)
+        scale, pictures = finest >> patch.level, [rasters[0, 0]]
+        for values, covered in rasters[1:]:
+            pictures.append(np.where(covered == 1, values, pictures[-1]))
         (x, y), width = patch.lo * scale, PATCH * scale
-        means = picture[y : y + width, x : x + width].reshape(PATCH, scale, PATCH, scale).mean((1, 3))
+        means = np.array(pictures)[:, y : y + width, x : x + width].reshape(-1, PATCH, scale, PATCH, scale).mean((2, 4))
+        # A cell that is hidden now gets its own value, and any other what the views showed there.
+        top_level = np.vectorize(lambda x, y: holding(scene.patches, x, y)[-1][0].level)(*scene.places(patch))
+        means = np.where(top_level > patch.level, means[patch.level], means[-1])
         np.copyto(patch.expected, means, where=patch.wet & np.isfinite(means))
         lacking += (patch.wet & np.isnan(means)).sum()
     result = scene.put_back(saved)

@@ -16,11 +16,12 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, may_share_memory, overlapping
+from livesteer.commands.outlines import SHRUNK, Outline
 from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, MIN, SAMPLE, Stretched
 from livesteer.commands.saved import SavedPatches, Taken
 from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
-from livesteer.model.entries import WHOLE_FORMAT
+from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.remote import Remote
@@ -151,23 +152,21 @@ def scatter_cells(
     radians: float = 0.0,
     patches: np.ndarray | None = None,
     known: np.ndarray | None = None,
+    finer: np.ndarray | None = None,
 ) -> Staged:
     """Stretch an array over a region's bounds, lowest y first. By default each cell takes its mean over that cell."""
     # Log formats 1 to 3 state no `resample`, and sampled. `radians` is the unit of y, if that is a latitude.
     grid = grid_of(target.spec).staggered(stagger_of(target.spec, field))
     if patches is not None:
-        saved = SavedPatches(grid, target.layout, patches, values, known, resample, radians)
+        saved = SavedPatches(grid, target.layout, patches, values, known, resample, radians, finer)
         return _stage_known(target, field, region, saved.take)
     box = grid.box(region.bounds if extent is None else extent.tolist())
     array = Stretched(grid, values, box, radians)
     if known is not None:
         mask = Stretched(grid, known.reshape(values.shape), box)
         return _stage_known(target, field, region, partial(_take_known, array, mask, resample))
-    fills_a_box = region.is_box and extent is None
-    if resample in EXTREMES and fills_a_box:
-        touched = _find(target, field, region, overlapping)
-        change = partial(_put_extremes, resample)
-        return _stage_cells(target, field, touched, change, lambda it: (array.reduce(it, resample), array.coverage(it)))
+    if resample in EXTREMES and (target.rules >= EXACT_FORMAT or (region.is_box and extent is None)):
+        return _stage_extremes(target, field, region, array, resample, fills_region=extent is None)
     found, shortfall = _find(target, field, region), None
     if resample == CELLS:
         array.check_one_each()
@@ -205,6 +204,30 @@ def _stage_known(target: Target, field: str, region: Region, take: Callable[[Pat
             lacking += int((block.mask & ~known & np.isfinite(block.read(target.array(field)))).sum())
             block.mask = block.mask & known
     return _stage_cells(target, field, found, put, new.__getitem__, Shortfall(lacking=lacking) if lacking else None)
+
+
+def _stage_extremes(
+    target: Target, field: str, region: Region, array: Stretched, method: str, fills_region: bool
+) -> Staged:
+    """It writes to every cell that the region overlaps."""
+    found = _find(target, field, Region(region.bounds), overlapping)
+    coverage = {block: array.coverage(block) for block in found}
+    if not (region.is_box and fills_region):
+        outline, (bottom, top) = Outline(region), region.bounds[2::3] if len(region.bounds) == 6 else (-np.inf, np.inf)
+        for block in found:
+            (x, y, *z), (dx, dy, *dz) = block.boxes()
+            middles, halves = [np.stack(np.broadcast_arrays(*it), -1) for it in ((x, y), (dx * SHRUNK, dy * SHRUNK))]
+            is_cut = np.zeros(middles.shape[:-1], bool)
+            is_cut.flat[outline.crossing(middles.reshape(-1, 2), halves.reshape(-1, 2))[0]] = True
+            shares = np.where(is_cut, 0.5, region.contains(x, y))  # Only whether a share is 0 or 1 matters.
+            if z:
+                shares = shares * np.where((z[0] - dz[0] * SHRUNK < bottom) | (z[0] + dz[0] * SHRUNK > top), 0.5, 1)
+            coverage[block] = coverage[block] * shares
+            is_reached = coverage[block] > 0
+            coverage[block] = coverage[block][(is_reached & block.mask).reshape(len(is_reached), -1).any(1)]
+            block.keep(is_reached)
+    found, change = [it for it in found if it.rows], partial(_put_extremes, method)
+    return _stage_cells(target, field, found, change, lambda it: (array.reduce(it, method), coverage[it]))
 
 
 def _put_extremes(method: str, field: Any, cells: np.ndarray, reduced: tuple[np.ndarray, ...], where: Any) -> None:

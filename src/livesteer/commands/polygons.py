@@ -83,7 +83,7 @@ class InPolygon:
         corners = self._edges[:, [EDGE_Y0, EDGE_Y1]].ravel()
         y0, y1, x0, slope = self._edges[:, [EDGE_Y0, EDGE_Y1, EDGE_X0, EDGE_SLOPE]].T
         # Strips also end where an edge enters another column of the array, so that their middles stand for them.
-        edges, columns = _ranges(*self._marks[0].searchsorted(np.sort([x0, x0 + (y1 - y0) * slope], 0)))
+        edges, columns = ranges(*self._marks[0].searchsorted(np.sort([x0, x0 + (y1 - y0) * slope], 0)))
         crossings = y0[edges] + (self._marks[0][columns] - x0[edges]) / slope[edges]
         heights, widths = self._strips(np.concatenate([cuts, corners, crossings]), self._bounds[:, 1])
         strips, ends = self._stretches(heights)
@@ -97,7 +97,7 @@ class InPolygon:
 
     def _stretches(self, heights: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Those of some lines, lowest first, that are in the polygon: each one's line, and its two ends as (2, n)."""
-        numbers, lines = _ranges(*heights.searchsorted(self._edges[:, [EDGE_Y0, EDGE_Y1]].T))
+        numbers, lines = ranges(*heights.searchsorted(self._edges[:, [EDGE_Y0, EDGE_Y1]].T))
         edges = self._edges[numbers]
         xs = edges[:, EDGE_X0] + (heights[lines] - edges[:, EDGE_Y0]) * edges[:, EDGE_SLOPE]
         order = np.lexsort([xs, lines])
@@ -117,7 +117,7 @@ class InPolygon:
         return found * (right - left) / size
 
 
-def _ranges(first: np.ndarray, end: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+def ranges(first: np.ndarray, end: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """For the members of some ranges, end to end: which range each is in, and the member."""
     counts = end - first
     return np.arange(len(counts)).repeat(counts), np.arange(counts.sum()) - (counts.cumsum() - end).repeat(counts)

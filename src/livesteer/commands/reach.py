@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.commands.cells import PatchCells, blocks
+from livesteer.commands.outlines import Outline, gaps_of_level
 from livesteer.commands.resampling import EXTREMES
 from livesteer.commands.unstructured import rows_at
 from livesteer.model.entries import Blob, Command
@@ -25,6 +26,7 @@ from livesteer.model.staggering import stagger_of
 
 POSITIONS_MAX = 16  # An outcome keeps the positions of so many points that were chosen by id.
 _ZERO = 1e-12  # A coordinate that is less than this share of the domain's is rounding.
+_OUTLINE_CELLS_MAX = 1 << 15  # A gateway leaves it to the ranks to look for gaps along a longer outline.
 _MIXERS, _PRIME = np.array([1, 1 << 32, 0x3779B97F4A7C15]), (1 << 53) - 111
 
 
@@ -34,13 +36,22 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
         return False
     if not spec.traits.boxes:
         return any(args.get(it) is not None or any(blob.param == it for blob in uploads) for it in ("ids", "at"))
-    if not spec.nested or spec.levels == 1 or not _goes_by_centres(args, uploads):
-        return False
-    if isinstance(region := args["region"], dict):
+    can_hide, region, grid = spec.nested and spec.levels > 1, args["region"], grid_of(spec)
+    if "patches" in args or any(it.param == "patches" for it in uploads):
+        return can_hide
+    if args.get("resample") in EXTREMES and "known" not in (*args, *[it.param for it in uploads]):
+        return False  # It reaches every cell that the region overlaps.
+    if not isinstance(region, dict):
+        # A box that is as wide as a coarse cell holds a centre of each level, and some finer cells over each of those.
+        sides = zip(region, region[len(region) // 2 :], grid.by_level[0][1], strict=False)
+        if spec.levels == 1 or all(high - low >= spacing for low, high, spacing in sides):
+            return False
+    region, grid = Region.from_wire(region), grid.staggered(stagger_of(spec, args["field"]))
+    if can_hide or (
+        not region.is_box and Outline(region).lengths.sum() > _OUTLINE_CELLS_MAX * min(map(grid.thinnest, (0, 1)))
+    ):
         return True
-    # A box that is as wide as a coarse cell holds some of the finer cells over each centre that it holds.
-    sides = zip(region, region[len(region) // 2 :], grid_of(spec).by_level[0][1], strict=False)
-    return not all(high - low >= spacing for low, high, spacing in sides)
+    return any(len(gaps_of_level(grid, level, region)) for level in range(spec.levels))
 
 
 def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.ndarray:
@@ -52,7 +63,7 @@ def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.nd
         if target is not None:
             lacked[rows_at(target, command.args["field"], at)[1]] = 0
         return lacked
-    if target is None:
+    if target is None or not target.spec.nested or is_gather(command):
         return np.ones(2)
     region, stagger = Region.from_wire(command.args["region"]), stagger_of(target.spec, command.args["field"])
     return -np.array(_finest_levels(target.spec, target.layout, region, stagger), np.float64)
@@ -93,15 +104,12 @@ def reached(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray) -
 
 
 def may_hide(command: Command) -> bool:
-    """Whether it writes to a polygon or a thin box on a nested mesh."""
-    return command.surveyed and _goes_by_centres(command.args, command.uploads)
+    """Whether it is a write to a mesh that must learn of other ranks' patches: see `rank.objects.hidden`."""
+    return command.surveyed and {*command.args, *[it.param for it in command.uploads]}.isdisjoint(["ids", "at"])
 
 
-def _goes_by_centres(args: dict[str, Any], uploads: Sequence[Blob]) -> bool:
-    """A gather goes back as it came, and an extreme over a box reaches every cell that it touches."""
-    if not {*args, *[it.param for it in uploads]}.isdisjoint(["ids", "at", "patches"]):
-        return False
-    return not (args.get("resample") in EXTREMES and isinstance(args["region"], list) and "extent" not in args)
+def is_gather(command: Command) -> bool:
+    return "patches" in command.args or any(it.param == "patches" for it in command.uploads)
 
 
 def _array(command: Command, arrays: Sequence[np.ndarray], name: str, dtype: type) -> np.ndarray | None:

@@ -1,7 +1,8 @@
 """What each cell takes from a gather that is put back on the mesh that it came from.
 
 A cell takes its own saved value. If a regrid has made it since, it takes that of the saved cells which covered all of
-it. Any other has no value, and is left alone.
+it. Any other has no value, and is left alone. On a nested mesh, a saved cell that lay under finer ones may be stale.
+So if none covers it now, it takes the finest values that were saved over it, and a face or vertex has no value.
 """
 
 from __future__ import annotations
@@ -26,6 +27,7 @@ class SavedPatches:
     """`table` has a row of level, lo and hi for each patch. `values` and `known` have their cells end to end.
 
     `method` says what a cell takes of finer ones. `radians` is the unit of y, if that is a latitude.
+    `finer` has such rows, end to end, for all ranks' present patches above level 0, if those hide others.
     """
 
     def __init__(
@@ -37,6 +39,7 @@ class SavedPatches:
         known: np.ndarray | None,
         method: str,
         radians: float,
+        finer: np.ndarray | None = None,
     ) -> None:
         self._grid, self._method, self._radians = grid, method, radians
         self._table = table = table.astype(np.int64, copy=False)
@@ -52,6 +55,10 @@ class SavedPatches:
         self._starts = np.append(0, sizes.cumsum()).astype(np.int64)
         self._values = values.reshape(-1)
         self._known = np.broadcast_to(True, values.size) if known is None else known.reshape(-1)
+        self._finer = self._gone = table[:0]
+        if finer is not None:
+            self._finer = finer.reshape(-1, table.shape[1])
+            self._gone = table[(self._level > 0) & ~np.isin(_as_words(table), _as_words(self._finer))]
 
     def take(self, block: PatchCells) -> Taken:
         found = []
@@ -61,7 +68,29 @@ class SavedPatches:
                 found.append(self._cut(same, *spans.T))
             else:
                 found.append(self._regridded(block.level, *spans.T))
+            if len(self._gone) and (was_hidden := self._under(self._gone, block.level, *spans.T)).any():
+                is_uncovered = was_hidden & ~self._under(self._finer, block.level, *spans.T)
+                found[-1] = self._uncovered(found[-1], is_uncovered, block.level, *spans.T)
         return np.stack([it[0] for it in found]), np.stack([it[1] for it in found]) != 0
+
+    def _under(self, table: np.ndarray, level: int, first: np.ndarray, end: np.ndarray) -> np.ndarray:
+        """Which of a box's cells have their centres under the finer of some patches."""
+        grid, table = self._grid, table[table[:, 0] > level]
+        ratio, more = grid.refinement[table[:, 0]] // grid.refinement[level], np.array(extras(grid.stagger, grid.dim))
+        lo, hi = np.hsplit(table[:, 1:], 2)
+        shift = np.where(more, ratio - 1, (ratio - 1) // 2)
+        lo, hi = ((lo + shift) // ratio).clip(first, end), ((hi + more + shift) // ratio).clip(first, end)
+        found = np.zeros((end - first)[::-1], bool)
+        for patch in np.flatnonzero((lo < hi).all(1)).tolist():
+            found[_box(lo[patch] - first, hi[patch] - first)] = True
+        return found
+
+    def _uncovered(self, own: Taken, chosen: np.ndarray, level: int, first: np.ndarray, end: np.ndarray) -> Taken:
+        if self._grid.stagger or not chosen.any():
+            return own[0], np.logical_and(own[1], ~chosen)
+        finest_first = [it for it in reversed(self._by_level) if it > level]
+        _, (values, known), is_filled = next(self._from_finer(level, finest_first, first, end))
+        return np.where(chosen, values, own[0]), np.where(chosen, known & is_filled, own[1])
 
     def _same(self, own: np.ndarray, first: np.ndarray, end: np.ndarray) -> int | None:
         """The saved patch that is this one of the rank's, or a part of it that has all these cells."""
@@ -131,7 +160,7 @@ class SavedPatches:
     def _from_finer(
         self, level: int, sources: list[int], first: np.ndarray, end: np.ndarray
     ) -> Iterator[tuple[tuple[slice, ...], Taken, np.ndarray]]:
-        """Patches of several levels may tile a cell. Where levels are nested, the coarsest that fills it counts."""
+        """Patches of several levels may tile a cell. Where levels are nested, the first of `sources` counts."""
         grid, shape = self._grid, (end - first)[::-1]
         filled, weight, total = np.zeros((3, *shape))
         least, most, sample = np.zeros((3, *shape), self._values.dtype)
@@ -158,6 +187,11 @@ class SavedPatches:
                     np.add.at(array, index, more)
         mean = (total / np.maximum(weight, 1e-300)).clip(least, most) if self._method in MEANS else sample
         yield _box(0 * first, end - first), ({MAX: most, MIN: least}.get(self._method, mean), known), filled > 1 - 1e-9
+
+
+def _as_words(table: np.ndarray) -> np.ndarray:
+    """Each row as one value."""
+    return np.ascontiguousarray(table).view(f"V{8 * table.shape[1]}").ravel()
 
 
 def _box(first: np.ndarray, end: np.ndarray) -> tuple[slice, ...]:

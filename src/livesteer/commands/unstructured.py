@@ -11,10 +11,11 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.handlers import Staged, stage_rows
+from livesteer.commands.outlines import Outline
 from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import EXTREMES, MAX, MEAN, MIN, NOTABLE, SAMPLE, elements_at, magnitude
 from livesteer.commands.values import Target, add, put
-from livesteer.model.entries import WHOLE_FORMAT
+from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.topology import Topology, matches
@@ -43,12 +44,12 @@ def rows_at(target: Target, field: str, at: np.ndarray) -> tuple[np.ndarray, np.
 
 def set_values(target: Target, field: str, value: float, region: Region) -> Staged:
     """Set a field in a region."""
-    return stage_rows(target, field, *_selected(target, field, region), put, value)
+    return _with_gaps(target, field, region, stage_rows(target, field, *_selected(target, field, region), put, value))
 
 
 def add_to_values(target: Target, field: str, value: float, region: Region) -> Staged:
     """Add to a field in a region, stopping at the field's limits."""
-    return stage_rows(target, field, *_selected(target, field, region), add, value)
+    return _with_gaps(target, field, region, stage_rows(target, field, *_selected(target, field, region), add, value))
 
 
 def scatter_values(
@@ -70,21 +71,53 @@ def scatter_values(
     if resample == SAMPLE:
         at = topology.positions(_is_on_vertices(target, field))[rows]
         index = [elements_at(at[:, axis], extent[axis], extent[axis + 2], values.shape[1 - axis]) for axis in (1, 0)]
-        return stage_rows(target, field, rows, owned, put, values[tuple(index)])
+        return _with_gaps(target, field, region, stage_rows(target, field, rows, owned, put, values[tuple(index)]))
 
     array, walls = _Raster(values, extent.reshape(2, 2), radians), np.reshape(target.spec.domain, (2, 2))
     box = array.box.clip(*walls)
     is_whole = region.is_box and bool((np.reshape(region.bounds, (2, 2)).clip(*walls) == box).all())
-    if resample in EXTREMES and is_whole:
-        return _stage_extremes(target, field, array, resample)
+    if resample in EXTREMES and (is_whole or target.rules >= EXACT_FORMAT):
+        return _stage_extremes(target, field, array, resample, None if is_whole else region)
     staged = stage_rows(target, field, rows, owned, put, array.over(topology, rows, resample).values)
+    staged = _with_gaps(target, field, region, staged)
     if resample != MEAN or not (is_whole or target.rules >= WHOLE_FORMAT):
         return staged
     if not region.is_box:
-        return staged._replace(shortfall=_across_polygon(topology, array, region, walls))
+        return _short_by(staged, _across_polygon(topology, array, region, walls))
     if (np.reshape(region.bounds, (2, 2)).clip(*walls) == walls).all():
         return staged
-    return staged._replace(shortfall=_straddled(topology, array, region, walls))
+    return _short_by(staged, _straddled(topology, array, region, walls))
+
+
+def _short_by(staged: Staged, more: Shortfall | None) -> Staged:
+    return staged._replace(shortfall=more + staged.shortfall) if more else staged
+
+
+def _with_gaps(target: Target, field: str, region: Region, staged: Staged) -> Staged:
+    """Counts the cells that have a gap of the region (outlines.py).
+
+    A rank may lack a cell's neighbours, so the centre's mirror images beyond the cell's edges stand for theirs.
+    """
+    topology, sides = target.topology, np.ptp(np.reshape(region.bounds, (2, 2)), axis=0)
+    if target.rules < EXACT_FORMAT or not topology.meets(*region.bounds):
+        return staged
+    if region.is_box and (sides >= 2 * topology.halves_max).all():
+        return staged
+    outline, centres = Outline(region), topology.positions(False)
+    rows, sides = outline.crossing(centres, 2 * topology.halves)
+    rows, sides = rows[topology.owned[False][rows]], sides[topology.owned[False][rows]]
+    a = corners = topology.coordset[topology.connectivity[rows]]
+    b, count = np.roll(corners, -1, 1), corners.shape[1]
+    if not _is_on_vertices(target, field):
+        a = centres[rows, None].repeat(count, 1)
+        b = np.where((corners == b).all(2, keepdims=True), a, corners + b - a)  # A triangle may repeat a corner.
+    links = (rows[:, None] * count + np.arange(count)).ravel()
+    found = rows[outline.gaps(links, sides.repeat(count), a.reshape(-1, 2), b.reshape(-1, 2))[0] // count]
+    if len(outline.bounds) > 1:
+        is_small = (np.ptp(outline.bounds, axis=1)[outline.polygon[sides]] < topology.halves[rows]).all(1)
+        holds_none = ~(region.contains(*a.T) | region.contains(*b.T)).any(0)
+        found = np.append(found, rows[is_small & holds_none & outline.crosses(corners, sides)])
+    return _short_by(staged, Shortfall(gaps=len(np.unique(found))) if len(found) else None)
 
 
 class _Taken(NamedTuple):
@@ -121,11 +154,17 @@ class _Raster(NamedTuple):
         return _Taken(array.flat[found[:, 0].astype(np.intp)] if sign else found[:, 0], *found.T[1:])
 
 
-def _stage_extremes(target: Target, field: str, array: _Raster, method: str) -> Staged:
-    """A dike must reach every cell that it touches. Where the array covers part of a cell, the old value competes."""
-    rows = target.topology.near(*array.box)
-    new, _, coverage = array.over(target.topology, rows, method)
-    rows, new, is_partly = rows[coverage > 0], new[coverage > 0], coverage[coverage > 0] < 1
+def _stage_extremes(target: Target, field: str, array: _Raster, method: str, part: Region | None) -> Staged:
+    """A dike must reach every cell that it touches. Where it covers part of a cell, the old value competes."""
+    topology = target.topology
+    if part:
+        outline = Outline(part)
+        near, sides = outline.crossing(topology.positions(False), topology.halves)
+        cut = near[outline.crosses(topology.coordset[topology.connectivity[near]], sides)]
+    rows = np.union1d(cut, topology.select(part, False)) if part else topology.near(*array.box)
+    new, _, coverage = array.over(topology, rows, method)
+    is_partly = (coverage < 1) | (np.isin(rows, cut) if part else False)
+    rows, new, is_partly = rows[coverage > 0], new[coverage > 0], is_partly[coverage > 0]
 
     def compete(declared: object, cells: np.ndarray, values: np.ndarray, where: object) -> None:
         values = values.astype(cells.dtype)

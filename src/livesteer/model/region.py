@@ -97,6 +97,14 @@ class Region:
     def is_box(self) -> bool:
         return self._polygons is None
 
+    @property
+    def polygons(self) -> list[list[np.ndarray]]:
+        """Each one's outer ring and then its holes. A box is seen from above."""
+        if self._polygons is not None:
+            return self._polygons
+        (x0, y0), (x1, y1) = self.bounds[:2], self.bounds[len(self.bounds) // 2 :][:2]
+        return [[np.array([(x0, y0), (x1, y0), (x1, y1), (x0, y1)], np.float64)]]
+
     def to_wire(self) -> Any:
         if self._polygons is None:
             return list(self.bounds)

@@ -20,6 +20,7 @@ class Shortfall(Struct, frozen=True, gc=False):
     changed: float = 0.0
     lacking: int = 0  # The gather that was put back has no value for the cell, and so it stayed.
     hidden: int = 0  # It was written, but lies under finer cells, and the region holds none of those nearby.
+    gaps: int = 0  # The region runs through the cell, but is too thin there to hold a centre.
 
     def __add__(self, other: Shortfall | None) -> Shortfall:
         if other is None:
@@ -36,6 +37,7 @@ class Shortfall(Struct, frozen=True, gc=False):
             (self.straddling, "lay across the array's edge, so pad a source with zeros, or resample as a surface"),
             (self.lacking, "stayed, since the gather has none there"),
             (self.hidden, "can't be seen, since the region misses the finer cells above, so widen it"),
+            (self.gaps, "stayed where the region slips between centres, so widen it, or scatter with max or min"),
         ]
         listed = "; ".join(f"{count} {'value' if count == 1 else 'values'} {cause}" for count, cause in causes if count)
         totals = f". Together they got {self.changed:.6g} of the {self.asked:.6g} that was asked"

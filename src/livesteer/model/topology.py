@@ -183,6 +183,18 @@ class Topology:
         _native.centre_cells(corners, self.coordset, centres := np.empty((len(corners), 2)))
         return centres
 
+    @property
+    def halves(self) -> np.ndarray:
+        """How far each cell's corners are from its centre at most, along x and y."""
+        return self._once("halves", lambda: reduce(np.maximum, map(self._from_centres, self.connectivity.T)))
+
+    @property
+    def halves_max(self) -> np.ndarray:
+        return self._once("greatest halves", lambda: self.halves.max(0, initial=0))
+
+    def _from_centres(self, vertices: np.ndarray) -> np.ndarray:
+        return np.abs(self.coordset[vertices] - self.positions(False))
+
     def positions(self, on_vertices: bool) -> np.ndarray:
         return self.coordset if on_vertices else self._once("centres", lambda: self.centres(slice(None)))
 

@@ -35,7 +35,6 @@ from livesteer.frames.receipts import end_with
 from livesteer.model import params
 from livesteer.model.entries import FATES, FORMAT, RAN, WHOLE_FORMAT, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
-from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.staggering import stagger_of
@@ -49,7 +48,7 @@ from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
 from livesteer.rank.commands.whereabouts import Whereabouts
 from livesteer.rank.log.fates import read_vote, vote_for
 from livesteer.rank.objects.ghosts import follow_owners
-from livesteer.rank.objects.hidden import count_hidden
+from livesteer.rank.objects.hidden import consult
 from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import TYPED, Parameters
 from livesteer.wire import codec
@@ -609,11 +608,11 @@ class Applier:
         return Result("applied", False, pieces or 0)
 
     def _stage(self, target: Fielded, command: Command, arguments: dict[str, Any]) -> Staged:
-        hidden = arguments.pop("hidden", 0)
+        hidden, gaps = arguments.pop("hidden", 0), arguments.pop("gaps", 0)
         with np.errstate(all="ignore"):
             staged = stage(target, command.name, **arguments)
-        if hidden and staged.writes:
-            staged = staged._replace(shortfall=Shortfall(hidden=hidden) + staged.shortfall)
+        if (hidden := hidden * staged.writes) or gaps:
+            staged = staged._replace(shortfall=Shortfall(hidden=hidden, gaps=gaps) + staged.shortfall)
         return staged if self.rules >= STAGED_FORMAT or not staged.shortfall else staged._replace(shortfall=None)
 
     def _result_of(self, staged: Staged) -> Result:
@@ -637,12 +636,11 @@ class Applier:
     def _consult(self, target: Steerable | None, command: Command) -> dict[str, Any]:
         """What a stock write must learn from the other ranks before it is staged, as further arguments.
 
-        Collective for whatever looks like one that finer cells may hide, or one to the points in a region. Format 1
-        chose ghosts by their own positions.
+        Collective for whatever looks like one that depends on others' patches, or one to the points in a region.
+        Format 1 chose ghosts by their own positions.
         """
         if command.surveyed and self.rules >= WHOLE_FORMAT and reach.may_hide(command):
-            mesh, region = target if isinstance(target, Mesh) else None, Region.from_wire(command.args["region"])
-            return {"hidden": count_hidden(self._comm, mesh, command.args["field"], region)}
+            return consult(self._comm, target if isinstance(target, Mesh) else None, command, self.rules)
         by_id = "ids" in command.args or (self.rules >= VETTED_FORMAT and command.blob and command.blob.param == "ids")
         if not (command.stock and by_id and isinstance(command.args.get("region"), list | dict) and self.rules > 1):
             return {}

@@ -1,8 +1,10 @@
-"""Finds the cells of a write that no view will show, since they lie under finer cells that its region misses.
+"""What a write to a mesh must learn from the other ranks' patches.
 
 A thin dike can hold the centres of one level and fall between those of the next. Such a cell is *hidden* if the region
 holds no cell near it of the finest level that covers it. Near means within three cells, so that a polygon's corner
 doesn't count. The patches over and under a cell may be on any ranks, so those that suspect one ask all the others.
+The same goes for a cell in a *gap* (commands/outlines.py), which matters only if no finer patch covers it, and the
+write has not missed altogether. A gather that is put back must know which cells are covered now.
 """
 
 from __future__ import annotations
@@ -12,7 +14,10 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.commands.reach import shadows
+from livesteer.commands.cells import blocks
+from livesteer.commands.outlines import gaps_of_level
+from livesteer.commands.reach import is_gather, shadows
+from livesteer.model.entries import EXACT_FORMAT, Command
 from livesteer.model.grid import Grid, grid_of
 from livesteer.model.parts import Layout
 from livesteer.model.region import Region
@@ -23,25 +28,55 @@ from livesteer.rank.objects.objects import Mesh
 
 _NEAR = 3
 _CELLS_AT_ONCE = 4096
-_COLUMNS = 5  # of a suspect: its level, the level that covers it, and x, y and z of a finest cell at its centre
+# A suspect has its level, the level that covers it, and x, y and z of a finest cell at its centre. In a gap, both
+# levels are its own.
+_COLUMNS = 5
 
 
-def count_hidden(comm: Communicator, mesh: Mesh | None, field: str, region: Region) -> int:
-    """Those of this rank's own. Collective: one reduction, and two more if any rank has suspects."""
-    found = list(_suspects(mesh, field, region)) if mesh and field in mesh.spec.fields else []
-    own = np.concatenate([np.empty((0, _COLUMNS), np.int64), *found])
+def consult(comm: Communicator, mesh: Mesh | None, command: Command, rules: int) -> dict[str, Any]:
+    """Further arguments for staging the write. Collective: one reduction, and two more at most."""
+    field, region = command.args["field"], Region.from_wire(command.args["region"])
+    mesh = mesh if mesh and field in mesh.spec.fields else None
+    if is_gather(command):
+        table = np.column_stack([mesh.layout.level, mesh.layout.lo, mesh.layout.hi]) if mesh else np.empty((0, 1))
+        return {"finer": _pooled(comm, table[table[:, 0] > 0].astype(np.int64))}
+    found = [*_suspects(mesh, field, region)] if mesh and mesh.spec.nested else []
+    found += _in_gaps(mesh, field, region) if mesh and rules >= EXACT_FORMAT else ()
+    suspects = _pooled(comm, np.concatenate([np.empty((0, _COLUMNS), np.int64), *found])).reshape(-1, _COLUMNS)
+    if not len(suspects):
+        return {}
+    is_own, votes = np.zeros(len(suspects), bool), np.ones(len(suspects) + 1)
+    for level, inside in _in_patches(grid_of(mesh.spec), mesh.layout, suspects[:, 2:]) if mesh else ():
+        is_own[inside] |= suspects[inside, 0] == level
+        votes[inside] *= suspects[inside, 1] >= level
+    votes[-1] = not (mesh and blocks(mesh.spec, mesh.layout, region, True, stagger_of(mesh.spec, field)))
+    comm.minimum(votes)
+    counted, is_gap, has_missed = is_own & (votes[:-1] > 0), suspects[:, 0] == suspects[:, 1], votes[-1]
+    return {"hidden": int((counted & ~is_gap).sum()), "gaps": 0 if has_missed else int((counted & is_gap).sum())}
+
+
+def _pooled(comm: Communicator, own: np.ndarray) -> np.ndarray:
+    """All ranks' int64, end to end."""
     sizes = np.full(comm.size, np.inf)
     sizes[comm.rank] = own.size
     comm.minimum(sizes)
-    if not sizes.any():
-        return 0
-    suspects = np.concatenate([it[0] for it in pool(comm, own.ravel(), sizes.astype(np.int64))]).reshape(-1, _COLUMNS)
-    is_own, is_on_top = np.zeros(len(suspects), bool), np.ones(len(suspects))
-    for level, inside in _in_patches(grid_of(mesh.spec), mesh.layout, suspects[:, 2:]) if mesh else ():
-        is_own[inside] |= suspects[inside, 0] == level
-        is_on_top[inside] *= suspects[inside, 1] >= level
-    comm.minimum(is_on_top)
-    return int(is_on_top[is_own].sum())
+    return np.concatenate([np.empty(0, np.int64), *[it[0] for it in pool(comm, own.ravel(), sizes.astype(np.int64))]])
+
+
+def _in_gaps(mesh: Mesh, field: str, region: Region) -> Iterator[np.ndarray]:
+    """This rank's cells that lie in gaps."""
+    layout, grid = mesh.layout, grid_of(mesh.spec).staggered(stagger_of(mesh.spec, field))
+    for level in np.unique(layout.level).tolist():
+        lo, hi = layout.lo[layout.level == level], layout.hi[layout.level == level]
+        hi = hi + extras(grid.stagger, grid.dim) * (hi * grid.scales[level] == grid.counts)  # so each face counts once
+        for first, end in gaps_of_level(grid, level, region, np.array([lo.min(0), hi.max(0)])):
+            lows, highs = np.maximum(lo, first), np.minimum(hi, end)
+            for patch in np.flatnonzero((lows < highs).all(1)).tolist():
+                cells = np.indices(highs[patch] - lows[patch]).reshape(grid.dim, -1).T + lows[patch]
+                suspects = np.full((len(cells), _COLUMNS), level, np.int64)
+                centres = cells * grid.scales[level] + grid.scales[level] // 2
+                suspects[:, 2 : 2 + grid.dim] = np.minimum(centres, np.subtract(grid.counts, 1))
+                yield suspects
 
 
 def _suspects(mesh: Mesh, field: str, region: Region) -> Iterator[np.ndarray]:

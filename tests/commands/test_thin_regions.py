@@ -1,0 +1,191 @@
+"""A thin region is written wherever it runs, or its outcome says that it was not. Shapely is the judge."""
+
+import numpy as np
+import pytest
+import shapely
+import shapely.affinity
+from msgspec.structs import replace
+
+from livesteer import Field
+from livesteer.client import put_back
+from tests.commands.ranks import Ranks
+from tests.commands.test_against_a_model import Scene
+
+SIDE = 40
+KINDS = ["even", "stretched", "refined", "nested", "deep", "triangles", "quadrilaterals"]
+
+
+class Land:
+    """A field of zeros on cells whose sides are 1 or less, dealt out to some ranks."""
+
+    def __init__(self, kind, ranks=2):
+        self.kind, self.arrays, self._cells, self._ranks = kind, [], [], ranks
+        self.job = Ranks(self._unstructured if kind in KINDS[-2:] else self._boxes, ranks)
+        self.corners, self.is_shown = map(np.concatenate, zip(*self._cells, strict=True))
+        self.cells, self.centres = shapely.polygons(self.corners), self.corners.mean(1)
+
+    def _boxes(self, steering, rank):
+        is_refined, layers = self.kind in ("refined", "nested"), (2,) * (self.kind == "deep")
+        edges = np.arange(SIDE + 1.0) + 0.3 * np.sin(np.arange(SIDE + 1) * np.pi / 10) * (self.kind == "stretched")
+        shape = {"domain": (0, 0, *[0] * len(layers), SIDE, SIDE, *layers), "cells": (SIDE, SIDE, *layers)}
+        shape = {"coordset": {"x": edges, "y": edges}} if self.kind == "stretched" else shape
+        fields = {"bed": Field(writable=True)}
+        mesh = steering.mesh("land", fields=fields, levels=1 + is_refined, nested=self.kind == "nested", **shape)
+        patches = [(0, x, y) for x in range(0, SIDE, 10) for y in range(0, SIDE, 10)]
+        if is_refined:  # The eastern half is.
+            patches = [it for it in patches if it[1] < SIDE // 2 or self.kind == "nested"]
+            patches += [(1, x, y) for x in range(SIDE, 2 * SIDE, 10) for y in range(0, 2 * SIDE, 10)]
+        table = np.array(patches[rank :: self._ranks])
+        lo = np.pad(table[:, 1:], [(0, 0), (0, len(layers))])
+        mesh.set_layout(table[:, 0], lo, lo + np.array((10, 10, *layers)))
+        self.arrays.append(array := np.zeros((len(table), *layers, 10, 10)))
+        mesh["bed"] = lambda: array
+        for level, x, y in table:
+            at = np.stack(np.meshgrid(x + np.arange(10), y + np.arange(10)), -1).reshape(-1, 1, 2)
+            corners = np.interp(
+                (at + np.array([(0, 0), (1, 0), (1, 1), (0, 1)])) / 2**level, np.arange(SIDE + 1), edges
+            )
+            is_shown = np.full(100, level or not is_refined or x < SIDE // 2, bool)
+            self._cells += [(corners, is_shown)] * max(layers, default=1)
+        return mesh
+
+    def _unstructured(self, steering, rank):
+        at = np.stack(np.meshgrid(*[np.arange(SIDE + 1.0)] * 2), -1)
+        at[1:-1, 1:-1] += np.random.default_rng(0).uniform(-0.1, 0.1, (SIDE - 1, SIDE - 1, 2))
+        cells = np.arange(at.size // 2).reshape(SIDE + 1, -1)[:-1, :-1].reshape(-1, 1) + np.array(
+            [0, 1, SIDE + 2, SIDE + 1]
+        )
+        cells = np.concatenate([cells[:, :3], cells[:, [0, 3, 2]]]) if self.kind == "triangles" else cells
+        cells, at = np.array_split(cells, self._ranks)[rank], at.reshape(-1, 2)
+        mesh = steering.unstructured("land", domain=(0, 0, SIDE, SIDE), fields={"bed": Field(writable=True)})
+        mesh.set_topology(at, cells, ghost=np.zeros(len(cells), bool))
+        self.arrays.append(array := np.zeros(len(cells)))
+        mesh["bed"] = lambda: array
+        self._cells.append((at[cells], np.ones(len(cells), bool)))
+        return mesh
+
+    def write(self, name, shape, rules=None, old=0.0, **args):
+        """Returns the result and each cell's value."""
+        for array in self.arrays:
+            array[...] = old
+        region = shape if isinstance(shape, list) else shapely.geometry.mapping(shape)
+        command = self.job.command(name, field="bed", region=region, **args)
+        result = self.job.apply(command, **({"rules": rules} if rules else {}))
+        return result, np.concatenate(self.arrays, axis=None)
+
+
+def levee(random, width):
+    """From the south to the north or from the west to the east, with a bend."""
+    line = np.column_stack([random.uniform(3, SIDE - 3, 3), [2, 20, 38]])
+    return shapely.LineString(line[:, :: random.choice([1, -1])]).buffer(width / 2)
+
+
+def ordinary(random):
+    middle, size, turn = random.uniform(12, 28, 2), random.uniform(3, 11), random.uniform(0, 360)
+    disc, box = shapely.Point(middle).buffer(size), shapely.box(*(middle - size), *(middle + np.array([size, 2.5])))
+    spokes = np.linspace(0, 2 * np.pi, 9)[:-1] + turn
+    star = middle + np.transpose([np.cos(spokes), np.sin(spokes)]) * random.uniform(0.6, 1, (8, 1)) * size
+    wedge = shapely.Polygon(middle + np.array([(-11, 0), (11, -4), (11, 4)]))  # Its tip has 21 degrees.
+    halves = [
+        shapely.box(*(middle - 4), middle[0], middle[1] + 4),
+        shapely.box(middle[0], middle[1] - 4, *(middle + 4)),
+    ]
+    shapes = [disc, box, shapely.Polygon(star), wedge, shapely.MultiPolygon(halves)]
+    shapes += [disc.buffer(2) - shapely.Point(middle).buffer(1), levee(random, 2.0), shapely.Point(middle).buffer(1)]
+    return [shapely.affinity.rotate(it, turn * (number != 6)) for number, it in enumerate(shapes)] + [list(box.bounds)]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("method", "value"), [("max", 9.0), ("min", -9.0)])
+def test_an_extreme_reaches_exactly_the_cells_that_its_region_overlaps(kind, method, value):
+    land, random = Land(kind), np.random.default_rng(1)
+    tiny, aligned = shapely.Point(7.3, 7.8).buffer(0.01), shapely.Polygon([(4, 4), (9, 4), (9, 9), (6, 9), (4, 7)])
+    for shape in [*[levee(random, it) for it in (0.01, 0.2, 0.9)], *ordinary(random)[:4], tiny, aligned]:
+        share = shapely.area(shapely.intersection(land.cells, shape)) / shapely.area(land.cells)
+        result, bed = land.write(
+            "scatter", shape, values=np.full((3,) * (2 + (kind == "deep")), value), resample=method
+        )
+        assert result.fate == "applied" and (bed[share > 1e-9] == value).all() and not bed[share == 0].any()
+        _, bed = land.write(
+            "scatter", shape, old=2 * value, values=np.full((1,) * (2 + (kind == "deep")), value), resample=method
+        )
+        assert (bed[share > 1 - 1e-12] == value).all() and (bed[share < 1 - 1e-4] == 2 * value).all()
+
+
+@pytest.mark.parametrize("kind", ["even", "refined", "triangles"])
+def test_so_it_does_over_a_thin_box_within_a_larger_array(kind):
+    land, box = Land(kind), [3.2, 8.6, 33.3, 8.7]
+    share = shapely.area(shapely.intersection(land.cells, shapely.box(*box)))
+    result, bed = land.write("scatter", box, values=np.full((4, 4), 9.0), extent=[0, 0, SIDE, SIDE], resample="max")
+    assert result.fate == "applied" and ((bed == 9) == (share > 0)).all()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_levee_that_is_applied_has_no_hole(kind):
+    land, alone, random, fates = Land(kind, 3), Land(kind, 1), np.random.default_rng(2), set()
+    for width in (0.05, 0.2, 0.35, 0.5, 0.7, 1.5) * 3:
+        result, bed = land.write("set", shape := levee(random, width), value=9)
+        fates.add(result.fate)
+        built = shapely.union_all(land.cells[(bed == 9) & land.is_shown]).buffer(1e-6)
+        pieces = [it for it in shapely.get_parts(built) if it.intersects(shapely.box(7, 7, SIDE - 7, SIDE - 7))]
+        assert result.shortfall.gaps if result.fate == "partial" else len(pieces) == 1
+        assert alone.write("set", shape, value=9)[0].shortfall == result.shortfall
+    assert fates == {"applied", "partial"}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_ordinary_regions_are_applied(kind):
+    land, random = Land(kind), np.random.default_rng(3)
+    for shape in [it for _ in range(8) for it in ordinary(random)]:
+        assert land.write("add", shape, value=1)[0].fate == "applied"
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_thin_or_small_part_of_a_wide_region_is_noticed(kind):
+    land, pond = Land(kind), shapely.box(3, 3, 12, 12)
+    for part in (shapely.box(5.9, 10, 5.95, 30), shapely.Point(15.05, 15.15).buffer(0.02)):
+        for name, args in [
+            ("set", {"value": 9}),
+            ("scatter", {"values": np.ones((1,) * (2 + (kind == "deep"))), "resample": "sample"}),
+        ]:
+            result, _ = land.write(name, pond | part, **args)
+            assert result.fate == "partial" and "slips between centres" in str(result.shortfall)
+            assert land.write(name, pond | part, rules=5, **args)[0].fate == "applied"
+
+
+@pytest.mark.parametrize("kind", ["refined", "nested"])
+def test_a_box_is_judged_by_the_cells_that_are_shown(kind):
+    """It holds a row of the fine centres, and none of the coarse ones."""
+    land = Land(kind)
+    for (west, east), fate, gaps in [((22, 38), "applied", None), ((12, 38), "partial", 8), ((2, 18), "missed", None)]:
+        result, _ = land.write("set", [west, 8.2, east, 8.3], value=9)
+        assert (result.fate, result.shortfall and result.shortfall.gaps) == (fate, gaps)
+
+
+def test_an_extreme_of_format_5_still_goes_by_centres():
+    land, shape = Land("even"), levee(np.random.default_rng(0), 0.3)
+    result, bed = land.write("scatter", shape, rules=5, values=np.full((1, 1), 9.0), resample="max")
+    assert result.fate == "applied" and ((bed == 9) == shapely.contains_xy(shape, *land.centres.T)).all()
+
+
+@pytest.mark.parametrize("association", ["element", "face_x", "vertex"])
+def test_a_gather_that_is_put_back_after_coarsening_shows_no_hidden_value(association):
+    scene = Scene(
+        1, levels=3, nested=True, association=association, masked=False, dtype="float64", memory="listed", holes=0
+    )
+    for patch in scene.patches:
+        at = np.column_stack([it.ravel() for it in scene.places(patch)])[:, None]
+        corners = np.reshape([it.lo / 2**it.level for it in scene.patches if it.level == patch.level + 1], (-1, 2))
+        is_hidden = ((at >= corners) & (at <= corners + 2 / 2**patch.level)).all(2).any(1)
+        patch.cells[...] = np.where(is_hidden, -1, 5).reshape(patch.cells.shape)
+    assert max([it.level for it in scene.patches]) == 2
+    saved, scene.patches = scene.gather(), [it for it in scene.patches if not it.level]
+    for rank, mesh in enumerate(scene.job.targets):
+        mesh.set_layout([0] * len(own := scene.of(rank)), [it.lo for it in own], [it.lo + 4 for it in own])
+    command = scene.job.command("scatter", **put_back.unwrapped(scene.job.spec, {"field": "u", "values": saved}))
+    for patch in scene.patches:
+        patch.cells[...] = 7
+    fate, values = scene.job.apply(command).fate, {*np.ravel([it.cells for it in scene.patches]).tolist()}
+    assert (fate, values - {5}) == (("applied", set()) if association == "element" else ("partial", {7}))
+    assert scene.job.apply(replace(command, surveyed=False), rules=5).fate == "applied"  # as format 5 logged it
+    assert min([it.cells.min() for it in scene.patches]) == -1
