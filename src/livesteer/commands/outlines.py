@@ -16,8 +16,10 @@ from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 
 SHRUNK = 1 - 1e-6  # A cell is shrunk so, lest an outline that runs along its edge be taken to cross it.
-# A gap cuts off more of the outline than a third, within these numbers of cells. So no corner of over 15° makes one.
-_CUT_CELLS_MIN, _CUT_CELLS_MAX = 2, 8
+# A gap cuts off over a third of the outline, but that is kept within these numbers of cells. So a corner of over 40°
+# never makes one, nor does one of over 15° in a large polygon.
+_CUT_CELLS_MIN, _CUT_CELLS_MAX = 3, 8
+_SMALL_CELLS = 2  # A shape that is only so many cells across is one place, and has no length to leave a hole in.
 _PAIRS_AT_ONCE = 1 << 14
 
 
@@ -36,26 +38,25 @@ class Outline:
 
     def crossing(self, middles: np.ndarray, halves: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Each of some boxes that a side runs through, with that side."""
-        found = self._crossing(middles, halves, np.arange(len(middles)), 0, len(self.starts))
-        boxes, sides = np.concatenate([np.empty((2, 0), np.intp), *found], 1)
-        return boxes, sides
+        ends = np.vstack([(middles - halves).T, -(middles + halves).T])
+        found = self._near(ends, np.arange(len(middles)), 0, len(self.starts))
+        boxes, sides = np.concatenate(list(found), 1)
+        along = (self.ends - self.starts)[sides]
+        reach = np.abs(along[:, 0]) * halves[boxes, 1] + np.abs(along[:, 1]) * halves[boxes, 0]
+        is_crossed = np.abs(cross(along, middles[boxes] - self.starts[sides])) < reach
+        return boxes[is_crossed], sides[is_crossed]
 
-    def _crossing(
-        self, middles: np.ndarray, halves: np.ndarray, boxes: np.ndarray, first: int, end: int
-    ) -> Iterator[np.ndarray]:
-        low, high, count = self._lows[first:end].min(0), self._highs[first:end].max(0), end - first
-        meets = (middles + halves > low) & (middles - halves < high)
-        kept = np.flatnonzero(meets[:, 0] & meets[:, 1])
-        middles, halves, boxes = middles[kept], halves[kept], boxes[kept]
+    def _near(self, ends: np.ndarray, boxes: np.ndarray, first: int, end: int) -> Iterator[np.ndarray]:
+        """Pairs of a box and one of these sides whose bounds overlap. `ends` has their lows, and minus their highs."""
+        limits, count = np.vstack([self._highs[first:end].T, -self._lows[first:end].T]), end - first
+        kept = np.flatnonzero((ends < limits.max(1, keepdims=True)).all(0))
+        ends, boxes = ends.take(kept, 1), boxes[kept]
         if count > 1 and count * len(boxes) > _PAIRS_AT_ONCE:
-            yield from self._crossing(middles, halves, boxes, first, first + count // 2)
-            yield from self._crossing(middles, halves, boxes, first + count // 2, end)
-            return
-        starts, along = self.starts[first:end, None], (self.ends - self.starts)[first:end, None]
-        meets = (middles + halves > self._lows[first:end, None]) & (middles - halves < self._highs[first:end, None])
-        reach = np.abs(along[..., 0]) * halves[:, 1] + np.abs(along[..., 1]) * halves[:, 0]
-        sides, own = (meets[..., 0] & meets[..., 1] & (np.abs(cross(along, middles - starts)) < reach)).nonzero()
-        yield np.array([boxes[own], first + sides])
+            yield from self._near(ends, boxes, first, first + count // 2)
+            yield from self._near(ends, boxes, first + count // 2, end)
+        else:
+            sides, own = (ends[:, None] < limits[..., None]).all(0).nonzero()
+            yield np.array([boxes[own], first + sides])
 
     def crosses(self, corners: np.ndarray, sides: np.ndarray) -> np.ndarray:
         """Whether each of some sides runs through a convex cell, which is given by its corners in order."""
@@ -79,7 +80,6 @@ class Outline:
         before, after = cross(link, start - a), cross(link, end - a)
         on_side, on_link = before / (before - after), cross(end - start, start - a) / cross(end - start, link)
         rows = np.flatnonzero(((before > 0) != (after > 0)) & (on_link >= 0) & (on_link <= 1))
-        rows = rows[~self.region.contains(*a[rows].T) & ~self.region.contains(*b[rows].T)]
         rows = rows[np.lexsort([on_link[rows], self.polygon[sides[rows]], links[rows]])]
         one, other = rows[:-1], rows[1:]
         middles = a[one] + link[one] * (on_link[one] + on_link[other])[:, None] / 2
@@ -88,13 +88,17 @@ class Outline:
         around, apart = np.bincount(self.ring, self.lengths)[rings[one]], np.abs(at[one] - at[other])
         longest = (around / 3).clip(*np.outer([_CUT_CELLS_MIN, _CUT_CELLS_MAX], np.hypot(*link[one].T)))
         is_gap &= (np.minimum(apart, around - apart) > longest) | (rings[one] != rings[other])
-        is_gap &= self.region.contains(*middles.T)
+        if is_gap.any():
+            holds = self.region.contains(*np.array([middles[is_gap], a[one[is_gap]], b[one[is_gap]]]).T)
+            is_gap[is_gap] = (holds == (True, False, False)).all(1)
         return one[is_gap], middles[is_gap]
 
     def grid_gaps(self, centres: list[np.ndarray]) -> np.ndarray:
         """A position in each gap among cells with these centres along x and y."""
-        found = []
-        for axis in (0, 1) if min(map(len, centres)) else ():
+        found = [np.empty((0, 2))]
+        if not min(map(len, centres)):
+            return found[0]
+        for axis in (0, 1):
             own, lines = centres[axis], centres[1 - axis]
             sides, line = ranges(
                 lines.searchsorted(self._lows[:, 1 - axis]), lines.searchsorted(self._highs[:, 1 - axis], "right")
@@ -104,34 +108,40 @@ class Outline:
                 after = own.searchsorted(
                     start[:, axis] + (lines[line] - start[:, 1 - axis]) / along[:, 1 - axis] * along[:, axis]
                 )
-            sides, line, after = [it[(after > 0) & (after < len(own))] for it in (sides, line, after)]
+            links = line * (len(own) + 1) + after
+            _, numbers, counts = np.unique(links, return_inverse=True, return_counts=True)
+            kept = (counts[numbers] > 1) & (after > 0) & (after < len(own))
+            if not kept.any():
+                continue
+            sides, line, after = sides[kept], line[kept], after[kept]
             a, b = [np.column_stack([own[it], lines[line]])[:, [axis, 1 - axis]] for it in (after - 1, after)]
-            found.append(self.gaps(line * len(own) + after, sides, a, b)[1])
-        if found and len(self.bounds) > 1:
+            found.append(self.gaps(links[kept], sides, a, b)[1])
+        if len(self.bounds) > 1:
             spans = [it.searchsorted(self.bounds[..., axis]) for axis, it in enumerate(centres)]
             xs, ys = [
-                it[(span[:, :1] + np.arange(_CUT_CELLS_MIN)).clip(max=len(it) - 1)]
+                it[(span[:, :1] + np.arange(_SMALL_CELLS)).clip(max=len(it) - 1)]
                 for it, span in zip(centres, spans, strict=True)
             ]
-            is_small = (np.diff(spans)[..., 0] <= _CUT_CELLS_MIN).all(0)
+            is_small = (np.diff(spans)[..., 0] <= _SMALL_CELLS).all(0)
             found.append(self.bounds[is_small & ~self.region.contains(xs[:, None], ys[..., None]).any((1, 2))].mean(1))
-        return np.concatenate([np.empty((0, 2)), *found])
+        return np.concatenate(found)
 
 
 def cross(a: np.ndarray, b: np.ndarray) -> np.ndarray:
     return a[..., 0] * b[..., 1] - a[..., 1] * b[..., 0]
 
 
-def gaps_of_level(grid: Grid, level: int, region: Region, within: np.ndarray | None = None) -> np.ndarray:
+def gaps_of_level(grid: Grid, level: int, outline: Outline, within: np.ndarray | None = None) -> np.ndarray:
     """The level's cells that lie in gaps, as boxes with a first cell and an end: (gaps, 2, dim).
 
     Only those `within` such a box are sure to be right.
     """
+    region = outline.region
     span, box = grid.span(region.bounds, level), np.reshape(grid.box(region.bounds), (2, 3))
     counts = np.array([grid.values(level, it) for it in range(grid.dim)])
     if region.is_box:  # All of a long box is a gap, if it lies between two rows of centres.
         sizes = span[1] - span[0]
-        if sizes.all() or sizes[: len(region.bounds) // 2].max() < _CUT_CELLS_MIN:
+        if sizes.all() or sizes[: len(region.bounds) // 2].max() < _SMALL_CELLS:
             return np.empty((0, 2, grid.dim), np.int64)
         for axis in np.flatnonzero(sizes == 0).tolist():
             is_before = box[:, axis].mean() < grid.edges(level, axis, span[0, axis]) or span[0, axis] == counts[axis]
@@ -139,7 +149,7 @@ def gaps_of_level(grid: Grid, level: int, region: Region, within: np.ndarray | N
         return span[None]
     near = span if within is None else span.clip(*within)
     first, end = np.maximum(near[0] - _CUT_CELLS_MAX, 0), np.minimum(near[1] + _CUT_CELLS_MAX, counts)
-    places = Outline(region).grid_gaps([grid.centres(level, it, np.arange(first[it], end[it])) for it in (0, 1)])
+    places = outline.grid_gaps([grid.centres(level, it, np.arange(first[it], end[it])) for it in (0, 1)])
     edges = [grid.edges(level, it, np.arange(first[it], end[it] + 1)) for it in (0, 1)]
     cells = np.transpose([edges[it].searchsorted(places[:, it], "right") - 1 for it in (0, 1)]) + first[:2]
     cells = np.unique(cells[((cells >= first[:2]) & (cells < end[:2])).all(1)], axis=0)

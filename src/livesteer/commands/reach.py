@@ -46,12 +46,12 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
         sides = zip(region, region[len(region) // 2 :], grid.by_level[0][1], strict=False)
         if spec.levels == 1 or all(high - low >= spacing for low, high, spacing in sides):
             return False
-    region, grid = Region.from_wire(region), grid.staggered(stagger_of(spec, args["field"]))
-    if can_hide or (
-        not region.is_box and Outline(region).lengths.sum() > _OUTLINE_CELLS_MAX * min(map(grid.thinnest, (0, 1)))
-    ):
+    if can_hide:
         return True
-    return any(len(gaps_of_level(grid, level, region)) for level in range(spec.levels))
+    outline, grid = Outline(Region.from_wire(region)), grid.staggered(stagger_of(spec, args["field"]))
+    if isinstance(region, dict) and outline.lengths.sum() > _OUTLINE_CELLS_MAX * min(map(grid.thinnest, (0, 1))):
+        return True
+    return any(len(gaps_of_level(grid, level, outline)) for level in range(spec.levels))
 
 
 def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.ndarray:

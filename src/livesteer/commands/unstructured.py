@@ -89,6 +89,16 @@ def scatter_values(
     return _short_by(staged, _straddled(topology, array, region, walls))
 
 
+def _near(topology: Topology, outline: Outline, scale: int) -> tuple[np.ndarray, np.ndarray]:
+    """Each cell that a side may run through if it were so many times its size, with that side."""
+    runs = topology.runs()
+    firsts = np.unique(outline.crossing(runs.middles, runs.halves + scale * runs.radii)[0]) * runs.size
+    rows = (firsts[:, None] + np.arange(runs.size)).ravel()
+    rows = rows[rows < len(topology.connectivity)]
+    own, sides = outline.crossing(topology.positions(False)[rows], scale * runs.radii[rows // runs.size])
+    return rows[own], sides
+
+
 def _short_by(staged: Staged, more: Shortfall | None) -> Staged:
     return staged._replace(shortfall=more + staged.shortfall) if more else staged
 
@@ -101,10 +111,10 @@ def _with_gaps(target: Target, field: str, region: Region, staged: Staged) -> St
     topology, sides = target.topology, np.ptp(np.reshape(region.bounds, (2, 2)), axis=0)
     if target.rules < EXACT_FORMAT or not topology.meets(*region.bounds):
         return staged
-    if region.is_box and (sides >= 2 * topology.halves_max).all():
+    if region.is_box and (sides >= 2 * topology.runs().radius).all():
         return staged
     outline, centres = Outline(region), topology.positions(False)
-    rows, sides = outline.crossing(centres, 2 * topology.halves)
+    rows, sides = _near(topology, outline, 2)
     rows, sides = rows[topology.owned[False][rows]], sides[topology.owned[False][rows]]
     a = corners = topology.coordset[topology.connectivity[rows]]
     b, count = np.roll(corners, -1, 1), corners.shape[1]
@@ -114,7 +124,7 @@ def _with_gaps(target: Target, field: str, region: Region, staged: Staged) -> St
     links = (rows[:, None] * count + np.arange(count)).ravel()
     found = rows[outline.gaps(links, sides.repeat(count), a.reshape(-1, 2), b.reshape(-1, 2))[0] // count]
     if len(outline.bounds) > 1:
-        is_small = (np.ptp(outline.bounds, axis=1)[outline.polygon[sides]] < topology.halves[rows]).all(1)
+        is_small = (np.ptp(outline.bounds, axis=1)[outline.polygon[sides]] < np.ptp(corners, axis=1) / 2).all(1)
         holds_none = ~(region.contains(*a.T) | region.contains(*b.T)).any(0)
         found = np.append(found, rows[is_small & holds_none & outline.crosses(corners, sides)])
     return _short_by(staged, Shortfall(gaps=len(np.unique(found))) if len(found) else None)
@@ -159,7 +169,7 @@ def _stage_extremes(target: Target, field: str, array: _Raster, method: str, par
     topology = target.topology
     if part:
         outline = Outline(part)
-        near, sides = outline.crossing(topology.positions(False), topology.halves)
+        near, sides = _near(topology, outline, 1)
         cut = near[outline.crosses(topology.coordset[topology.connectivity[near]], sides)]
     rows = np.union1d(cut, topology.select(part, False)) if part else topology.near(*array.box)
     new, _, coverage = array.over(topology, rows, method)

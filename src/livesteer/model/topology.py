@@ -85,6 +85,16 @@ class Blend(NamedTuple):
         return blended
 
 
+class Runs(NamedTuple):
+    """Of so many cells in a row: the box of their centres, and how far a corner is from its centre at most."""
+
+    size: int
+    middles: np.ndarray
+    halves: np.ndarray
+    radii: np.ndarray
+    radius: np.ndarray  # the greatest of those, along x and y
+
+
 class Topology:
     """Only its verdict ever changes, so its identity can key a cache. Any thread may use it."""
 
@@ -183,17 +193,19 @@ class Topology:
         _native.centre_cells(corners, self.coordset, centres := np.empty((len(corners), 2)))
         return centres
 
-    @property
-    def halves(self) -> np.ndarray:
-        """How far each cell's corners are from its centre at most, along x and y."""
-        return self._once("halves", lambda: reduce(np.maximum, map(self._from_centres, self.connectivity.T)))
+    def runs(self) -> Runs:
+        """For passing by most cells at once."""
 
-    @property
-    def halves_max(self) -> np.ndarray:
-        return self._once("greatest halves", lambda: self.halves.max(0, initial=0))
+        def measure() -> Runs:
+            centres, starts = self.positions(False), np.arange(0, len(self.connectivity), _BLOCK)
+            lows, highs = self._once(("blocks", False), lambda: _blocks(centres))
+            radii = np.empty_like(lows)
+            for axis, along in enumerate(map(np.ascontiguousarray, self.coordset.T)):
+                apart = np.abs(along.take(self.connectivity) - centres[:, axis, None])
+                radii[:, axis] = np.maximum.reduceat(apart.ravel(), starts * apart.shape[1])
+            return Runs(_BLOCK, (lows + highs) / 2, (highs - lows) / 2, radii, radii.max(0))
 
-    def _from_centres(self, vertices: np.ndarray) -> np.ndarray:
-        return np.abs(self.coordset[vertices] - self.positions(False))
+        return self._once("runs", measure)
 
     def positions(self, on_vertices: bool) -> np.ndarray:
         return self.coordset if on_vertices else self._once("centres", lambda: self.centres(slice(None)))

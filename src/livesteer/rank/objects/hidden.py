@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.commands.cells import blocks
-from livesteer.commands.outlines import gaps_of_level
+from livesteer.commands.outlines import Outline, gaps_of_level
 from livesteer.commands.reach import is_gather, shadows
 from livesteer.model.entries import EXACT_FORMAT, Command
 from livesteer.model.grid import Grid, grid_of
@@ -41,7 +41,7 @@ def consult(comm: Communicator, mesh: Mesh | None, command: Command, rules: int)
         table = np.column_stack([mesh.layout.level, mesh.layout.lo, mesh.layout.hi]) if mesh else np.empty((0, 1))
         return {"finer": _pooled(comm, table[table[:, 0] > 0].astype(np.int64))}
     found = [*_suspects(mesh, field, region)] if mesh and mesh.spec.nested else []
-    found += _in_gaps(mesh, field, region) if mesh and rules >= EXACT_FORMAT else ()
+    found += _in_gaps(mesh, field, Outline(region)) if mesh and rules >= EXACT_FORMAT else ()
     suspects = _pooled(comm, np.concatenate([np.empty((0, _COLUMNS), np.int64), *found])).reshape(-1, _COLUMNS)
     if not len(suspects):
         return {}
@@ -63,13 +63,13 @@ def _pooled(comm: Communicator, own: np.ndarray) -> np.ndarray:
     return np.concatenate([np.empty(0, np.int64), *[it[0] for it in pool(comm, own.ravel(), sizes.astype(np.int64))]])
 
 
-def _in_gaps(mesh: Mesh, field: str, region: Region) -> Iterator[np.ndarray]:
+def _in_gaps(mesh: Mesh, field: str, outline: Outline) -> Iterator[np.ndarray]:
     """This rank's cells that lie in gaps."""
     layout, grid = mesh.layout, grid_of(mesh.spec).staggered(stagger_of(mesh.spec, field))
     for level in np.unique(layout.level).tolist():
         lo, hi = layout.lo[layout.level == level], layout.hi[layout.level == level]
         hi = hi + extras(grid.stagger, grid.dim) * (hi * grid.scales[level] == grid.counts)  # so each face counts once
-        for first, end in gaps_of_level(grid, level, region, np.array([lo.min(0), hi.max(0)])):
+        for first, end in gaps_of_level(grid, level, outline, np.array([lo.min(0), hi.max(0)])):
             lows, highs = np.maximum(lo, first), np.minimum(hi, end)
             for patch in np.flatnonzero((lows < highs).all(1)).tolist():
                 cells = np.indices(highs[patch] - lows[patch]).reshape(grid.dim, -1).T + lows[patch]
