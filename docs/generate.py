@@ -43,7 +43,7 @@ PUBLIC = {
         "livesteer:attach": "",
         "livesteer:Steering": "mesh unstructured points parameters delete react agree looking apply "
         "publish checkpoint close log_format empty share writing release",
-        "livesteer:Mesh": "set_layout set_bounds edit command view",
+        "livesteer:Mesh": "set_layout set_bounds edit editing command view",
         "livesteer:Unstructured": "set_topology",
         "livesteer:Points": "set_rows",
         "livesteer:Field": "",

@@ -21,3 +21,5 @@ the older frame needs it.
 again.
 An edit of one row in six took 0.5 ms of CPU for 4 MB, against 0.1 ms before, and 2.0 ms for 17 MB, against 0.2 ms (medians of 40, on a busy machine).
 That was [too much for a solver that regrids](bugs/bug-281-tuned-case-loses-its-frames.md), so a large field that keeps being edited now gets a mirror.
+
+Exchanging mappings was later [removed](registered-memory.md), since it changed the pages behind memory that others had registered.

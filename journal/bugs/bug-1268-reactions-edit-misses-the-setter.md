@@ -1,6 +1,6 @@
 # Bug 1268: with a setter, what a reaction writes through `edit` is lost
 
-State: tried and failed
+State: fixed
 
 A model found it, testing other fixes. Release cdf9a99a has it too.
 
@@ -21,9 +21,12 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 
 Always giving a draft was weighed: a reaction that edits the solver's own array and then computes from it would silently get the old values.
 
-**Why no rule can do it.** One reaction edits the copy and stores nothing. Another edits it, stores it by its own code, and clamps it back. Both make the same calls and leave the same bytes, and they need opposite answers.
+**Why no rule can place the write.** One reaction edits the copy and stores nothing. Another edits it, stores it by its own code, and clamps it back. Both make the same calls and leave the same bytes, and they need opposite answers.
 A handler has no such doubt, since its drafts have always gone to the setter. And the old fault is the lesser: that reaction never works, so its first trial shows it, where the fixes spoiled working solvers now and then.
 
-**Test.** `tests/races/test_reactions_edits.py` and `tests/rank/objects/test_drafts.py` have expected failures. The latter also has the sound solvers, and its clamp failed with the last two ways.
+**Fix.** [`with target.editing(field)`](../one-way-through-a-setter.md) calls the setter in a reaction too. A plain `edit` there changes nothing that it didn't before. But if it gave a new copy, and the field lacks that copy's values when the reaction ends, the command is `failed`, and the job goes on.
+A plain `edit` of a buffer that the getter reuses still looks like one of the solver's own array. The manual says that it is lost, and the block has no such limit.
 
-**Cost.** None, since nothing was kept.
+**Test.** `tests/races/test_reactions_edits.py` and `tests/rank/objects/test_drafts.py`.
+
+**Cost.** A reaction's plain `edit` of a field with a setter calls the getter once more. If that gives copies, the field is also fetched and compared once.

@@ -1,6 +1,6 @@
 # Bug 700: with a setter, a handler's write was dropped or undone
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing release cdf9a99a. A handler called `edit` and then `set_rows`, and the write never reached the solver. Another replaced the array itself after `edit`, and lost its own update.
 Writes through a first `edit` vanished after a second. All were `applied`.
@@ -25,4 +25,5 @@ The copy and its views now note each assignment and `fill`, and those cells coun
 
 Failing every handler that changes its array after `edit` would have been simpler. But one that calls `edit` only to announce a change of a static field, and then replaces the array, is sound, and release cdf9a99a served it.
 
-**What no rule closes.** A write of the old value through the bare memory, as by `np.copyto` or compiled code, makes no call and changes no byte. That handler can't be told from the sound one above. It is an expected failure in the same file.
+**The last case, and the end of the inference.** A write of the old value through the bare memory, as by `np.copyto` or compiled code, makes no call and changes no byte, so no rule could tell that handler from the sound one above.
+From format 6, [any other change to the field while a copy is open fails the command](../one-way-through-a-setter.md), and `editing` says when the copy closes. The noting array is gone, and that case passes in the same file.

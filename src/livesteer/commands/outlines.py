@@ -55,7 +55,7 @@ class Outline:
             yield from self._near(ends, boxes, first, first + count // 2)
             yield from self._near(ends, boxes, first + count // 2, end)
         else:
-            sides, own = (ends[:, None] < limits[..., None]).all(0).nonzero()
+            sides, own = np.nonzero((ends[:, None] < limits[..., None]).all(0))
             yield np.array([boxes[own], first + sides])
 
     def crosses(self, corners: np.ndarray, sides: np.ndarray) -> np.ndarray:

@@ -1,0 +1,34 @@
+# The solver keeps its pages, and readers move
+
+**The problem.** An edit of a published lent array [mapped other pages behind the solver's addresses](memory-edits-keep-the-array.md), and `close()` remapped every lent array as private.
+A network card with an MPI window, or a GPU after `cudaHostRegister`, holds physical pages, and would go on with the old bed after an `applied` write.
+A model showed it with `vmsplice` in the card's place: the solver read 5.0, and the holder of its pages read 1.0. No real card or GPU was tried.
+
+| Option | Outcome |
+|---|---|
+| Warn in the manual | A solver can't know what its MPI library has registered |
+| Remap only if no page is registered | We know of no way to ask that which covers every driver |
+| Write in place, and let frames lose the array | Every command would break the gathers under way |
+| Always copy lent static fields | Each regrid would copy the field, which was [bug 281](bugs/bug-281-tuned-case-loses-its-frames.md) |
+| Save the whole array as one more record of former rows | A pinned frame would need a chain of whole copies, one for each later edit |
+| Move the frames' slot to the copy, and have readers follow | Chosen |
+
+Frames name a slot and a generation, and the control block gives each slot's offset in the file. The rank copies the array, and exchanges the two slots' offsets. It maps nothing.
+A reader that finds another offset puts it behind its own read-only mappings, so every array that it has made stays valid. It checks the offset after reading, as it does the generation.
+A slot moves once at most in a generation, so an offset can't return to its old value unnoticed, and every retry ends.
+
+The price is that a read which the move overtakes is torn, where it used to be undisturbed. Each reader has to recover:
+
+| Reader | What it does |
+|---|---|
+| A quick query | It already tried twice |
+| A slow view | It starts again on the same pinned frame |
+| A gather's stream | It sends that chunk again before its `Done` |
+| A node that writes a store | It copies and checks each slab before it writes it, since its files are written once |
+
+`close()` makes the same move for each array that a frame names, so the end of a run copies those once. With no room for that, the last frames lose the array, which the private mapping never did.
+The arrays stay in shared memory afterwards, so the guard that gives a forked child its own copies now lasts as long as they do.
+
+We expected this to delete code, and it added about 50 lines, all in readers. Our first draft also forgot that a frame's form gave the buffer's whole size, which a copy need not have. It now gives the array's.
+
+**Test.** `tests/rank/publishing/test_registered_memory.py`, and `tests/bulk/test_edited_fields.py` on real processes.
