@@ -246,11 +246,11 @@ def fork(
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
     if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
         parent = (max(progress.attempt, 1), progress.step) if progress else (0, -1)
-        control = replace(control, origins=(*control.origins, (attempt, *parent))[-MOVES_MAX:])
+        origins = (*control.origins, (attempt, *parent))[-MOVES_MAX:]
+        control = replace(control, origins=origins, undoing=_undoing(draft, past, progress))
     if skipped != control.skipped and draft.state.with_orders:
         control = _reopened(draft, control, past)
     control = replace(control, retested=control.retested & control.skipped | retested)
-    control = replace(control, undoing=_undoing(draft, past, progress))
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
     draft.save_skips(progress.index if progress else 0)
     draft.save(attempt, _fitted(news))
