@@ -8,7 +8,7 @@ import os
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Any, ClassVar, NoReturn, TypeVar
+from typing import Any, ClassVar, TypeVar
 from weakref import ref
 
 import numpy as np
@@ -236,12 +236,6 @@ class Steering:
                 "they now share one call, so go on from the last checkpoint of an earlier release's run"
             )
         self._commands.react(effect, partial(self._publisher.bindings.react, reaction))
-
-    def vouch_for_writes(self, *commands: str) -> NoReturn:
-        raise UsageError(
-            "vouch_for_writes has been removed, since a client's write could then end the job. Delete the call. "
-            "To keep tracks in the checkpoint itself as before, call checkpoint(together=True) on all ranks"
-        )
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
         """Borrow an array that can be published with no copy.
