@@ -29,6 +29,6 @@ The price is that a read which the move overtakes is torn, where it used to be u
 `close()` makes the same move for each array that a frame names, so the end of a run copies those once. With no room for that, the last frames lose the array, which the private mapping never did.
 The arrays stay in shared memory afterwards, so the guard that gives a forked child its own copies now lasts as long as they do.
 
-We expected this to delete code, and it added about 50 lines, all in readers. Our first draft also forgot that a frame's form gave the buffer's whole size, which a copy need not have. It now gives the array's.
+We expected this to delete code, and it added 74 lines, most of them in readers. Our first draft also forgot that a frame's form gave the buffer's whole size, which a copy need not have. It now gives the array's.
 
 **Test.** `tests/rank/publishing/test_registered_memory.py`, and `tests/bulk/test_edited_fields.py` on real processes.
