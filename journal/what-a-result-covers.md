@@ -49,3 +49,22 @@ Each of these is named to the reader, as a gap or as an error.
 - A node holds its answers for ten minutes or 64 MiB, in its agent's memory.
 - A share that was left on a node is lost with that node's shared memory, and when 64 newer ones wait behind it. A node that a resume leaves out is not asked for its shares. This takes a track that the ranks let go of before any gateway had stored it.
 - Four starts from old checkpoints that each pass a track's `forget` push out the first attempt's final map.
+
+## What it took
+
+The plan was to delete about 200 lines and add 100. The source grew by about 330. The five deciders were short, and the offers of maps and of records are two new exchanges with the agents, where the old code gave up.
+
+Reading the first version again showed two faults, which now have tests. An earlier track of the same name was served while the newer one's map still waited on the nodes. And a gateway didn't ask again if one rank was late to leave its share.
+
+## A branch's record that lacked a step
+
+A model had seen that in 2 of 15 trials, once at the first step after the checkpoint. Its solver and script are not known. We could not repeat it, and found no cause.
+
+| Trial | Branches | With a gap |
+|---|---|---|
+| Real processes, one rank, with the first half of this change | 36 | 0 |
+| The demo of f1502234, four ranks on two nodes, three records | 29 | 0 |
+| The same with stations, all on one core | 9 | 0 |
+| The simulator at f1502234, in random shapes | 120 | 0 |
+
+All of those solvers save after `publish`. One that saved before it got [bug 1414](bugs/bug-1414-early-checkpoint-shifts-records.md), which moves a record with `every` by a step from the checkpoint on, and so looks like this. The budget also leaves out a record's steps on a busy host, and names them as a gap.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 from unittest.mock import patch
 
 import pytest
@@ -10,6 +11,7 @@ from livesteer import Unavailable
 from livesteer.gateway import track_copies
 from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.track_store import TrackStore
+from livesteer.rank.orders import tracks as rank_tracks
 from livesteer.tracks import finals, shares, windows
 from tests.past.ponds import end, reach
 from tests.simulator.test_tracks import Sea, begin, check, define, read
@@ -52,6 +54,39 @@ def test_a_final_map_waits_on_its_nodes_while_an_agent_stays_down(monkeypatch, r
         assert not left_on_nodes(world)
         for name in ("peak", "low"):
             check(read(user, name))
+
+
+def test_an_earlier_track_of_that_name_does_not_stand_in_for_a_map_that_waits_on_the_nodes(monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["peak", "low"])
+        user.call(lambda run: run.forget("peak"))
+        world.run(2)
+        with patch.object(TrackStore, "write", refuse):
+            (since,) = user.call(lambda run: define(run, ["peak"]))
+            for name in ("peak", "low"):
+                user.call(lambda run, name=name: run.forget(name))
+                world.run(0.5)
+            with pytest.raises(Unavailable, match="not stored yet"):
+                read(user, "peak", timeout=3)
+        assert read(user, "peak").since_step == since
+
+
+def test_a_final_map_is_stored_unasked_though_one_rank_is_late_to_leave_its_share(monkeypatch):
+    leave = rank_tracks.Tracks._leave_final
+
+    def leave_late(self, track):
+        world.scheduler.later(3.0 * (self.comm.rank == 1), lambda: leave(self, track))
+
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    monkeypatch.setattr(rank_tracks.Tracks, "_leave_final", leave_late)
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, names := ["peak", "low"])
+        user.call(lambda run: asyncio.gather(*[run.forget(it) for it in names]))
+        world.run(2)
+        assert left_on_nodes(world)
+        world.run(5)
+        assert not left_on_nodes(world) and not user.call(lambda run: run.status()).unsaved
 
 
 def test_a_node_keeps_only_so_many_final_maps_that_nobody_stores(monkeypatch):

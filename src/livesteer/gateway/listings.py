@@ -45,7 +45,7 @@ async def orders(
     live, forgotten = await past.orders(request.seen.index)
     if run_state.published and run_state.applied < request.seen.index:  # A resume's ranks have been heard meanwhile.
         return await orders(log, recorder, past, tracks, request)
-    copied = await tracks.orders() if past.copies.exists else []
+    copied = [*await tracks.orders(), *await tracks.waiting()] if past.copies.exists else []
     forgotten += [*[it for it in copied if it.ended_step is not None], *windows.kept_by_ranks(run_state.orders)]
     if not past.bearings.orders.revision:  # Format 4 stored no list.
         known = {it.index: it for it in copied if it.ended_step is None} | {it.index: it for it in live}

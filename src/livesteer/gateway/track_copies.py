@@ -71,12 +71,14 @@ class TrackCopies:
         run_state = self._run_state
         general = "the ranks ended without close()" if run_state.dead else ""
         general = general or ("" if run_state.is_whole else "not every rank is heard")
-        left = [it.order for it in self._store.offered if it.attempt == run_state.attempt]
-        return {f"the track {it.name!r}": general or self._trouble for it in left} | {
+        return {f"the track {it.name!r}": general or self._trouble for it in self._left()} | {
             f"the track {order.name!r}": general or self._troubles.get(key, "")
             for key, order in self._kept().items()
             if self._due_at.get(key) != math.inf
         }
+
+    def _left(self) -> list[Order]:
+        return [it.order for it in self._store.offered if it.attempt == self._run_state.attempt]
 
     def _kept(self) -> dict[_Key, Order]:
         run_state = self._run_state
@@ -92,7 +94,7 @@ class TrackCopies:
         return run_state.heard, run_state.dead, set(self._kept()), run_state.published and run_state.attempt
 
     async def _keep_up(self) -> None:
-        while self._kept() or self._searched != self._situation:
+        while windows.kept_by_ranks(self._run_state.orders) or self._searched != self._situation:
             await asyncio.sleep(_LOOK_S * (1 + self._gateway))
             await self._copy_due()
 
@@ -100,7 +102,9 @@ class TrackCopies:
         if (situation := self._situation) != self._searched:
             try:
                 await self._tracks.store_finals(self._clock() + _FETCH_S)
-                self._searched, self._trouble = situation, "a rank has not left its share"
+                if self._run_state.is_whole and self._left():  # That rank may only be late.
+                    raise Unavailable("a rank has not left its share")
+                self._searched = situation
             except SteeringError as error:
                 self._trouble = str(error)
                 await asyncio.sleep(_FINAL_RETRY_S)

@@ -91,11 +91,15 @@ class TrackStore:
         """Those that have a copy, each as its newest copy has it."""
         heads = await self._copies.read(lambda store: [*_heads_of_format_4(store), *_heads(store)])
         heads.sort(key=lambda it: (it.attempt, it.account.step))
-        left = [
-            it for it in self.offered if self._past.coverage.of(Seen(it.attempt, it.order.step), Seen()) is Cover.WHOLE
-        ]
-        orders = [it.order for it in heads if self._has_happened(it)] + [it.order for it in left]
-        return list({it.index: it for it in orders}.values())
+        return list({it.order.index: it.order for it in heads if self._has_happened(it)}.values())
+
+    async def waiting(self) -> list[Order]:
+        """The tracks of this past whose final maps are still on the nodes, unless a later one has taken the name."""
+        stored = await self.orders() if self.offered else []
+        newest = {it.name: it.index for it in sorted(stored, key=lambda it: it.index) if it.closed_step is not None}
+        covers = self._past.coverage.of
+        own = [it.order for it in self.offered if covers(Seen(it.attempt, it.order.step), Seen()) is Cover.WHOLE]
+        return [it for it in own if it.index > newest.get(it.name, 0)]
 
     async def read(self, name: str, index: int | None) -> Sheet | None:
         """With no index it is the newest track of that name, and an earlier one's copy never stands in for that."""

@@ -160,18 +160,13 @@ class Tracks:
                 return await self.fetch(caller, order, seen, deadline)
         names = ", ".join([it.name for it in run_state.orders.of(TRACK)]) or "none"
         which = f"{brief(name)} of order {asked.order}" if asked.order else brief(name)
-        with contextlib.suppress(_NotKept):
-            return await self._from_store(asked, _NotKept(which))
-        await self.store_finals(deadline)
-        if any([it.order.name == name and index in (None, it.order.index) for it in self._store.offered]):
-            lack: SteeringError = Unavailable(
-                f"the final map of the track {which} is not stored yet: a share is lacking"
-            )
-        elif self._store.is_catching_up:
-            lack = Unavailable(f"the run is catching up, and has no track {which} yet")
-        else:
-            lack = BadRequest(f"there is no track {which}; the run has {names}")
-        return await self._from_store(asked, lack)
+        with contextlib.suppress(SteeringError):  # The stored maps can be read all the same.
+            await self.store_finals(deadline)
+        if any([it.name == name and index in (None, it.index) for it in await self._store.waiting()]):
+            raise Unavailable(f"the final map of the track {which} is not stored yet; the status says why")
+        if self._store.is_catching_up:
+            return await self._from_store(asked, Unavailable(f"the run is catching up, and has no track {which} yet"))
+        return await self._from_store(asked, BadRequest(f"there is no track {which}; the run has {names}"))
 
     async def _ended(self, asked: api.Tracked, seen: api.Seen, deadline: float) -> Sheet | None:
         """The copy from the track's last step, if the run's ranks are gone."""
