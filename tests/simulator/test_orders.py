@@ -23,8 +23,10 @@ class Noting(Duty):
 
     name = KIND
 
-    def __init__(self, orders, objects, comm, laps, saved, pace):
+    def __init__(self, orders, objects, comm, laps, pace):
         super().__init__(orders, objects, comm, laps)
+
+    def restore(self, saved):
         self.notes = saved.decode().split()
 
     def follow(self):
