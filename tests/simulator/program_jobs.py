@@ -70,7 +70,7 @@ class Generated(Toy):
                 self.phase = "ending"
             solver.boundary(self.step, last)
             self.states = self.trace[self.step, False] = solver.state()
-            self.indices[self.step] = self.steering.index
+            self.indices[self.step] = self.steering._commands.index
             if solver.steps % shape.checkpoint_every == 0:
                 self._checkpoint(job.checkpoints)
         self.states = solver.state()
@@ -86,7 +86,7 @@ class Generated(Toy):
 
         def note() -> None:
             levels = [value for key, value in solver.state().items() if key[0] == "level"]
-            self.shown[self.step, self.steering.index] = sum(levels)
+            self.shown[self.step, self.steering._commands.index] = sum(levels)
             tell()
 
         commands.tell_standing = note

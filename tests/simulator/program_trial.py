@@ -220,7 +220,7 @@ class ProgramTrial(Trial):
     def _check_job(self, job: Job, healthy: bool) -> None:
         """For one that has closed. If it was hurt, the log may lack the outcomes that only its checkpoint has."""
         world, records = self.world, self._history()
-        index = job.ranks[0].steering.index
+        index = job.ranks[0].steering._commands.index
         unsaved = [it for it in records if it.index <= index and not it.outcome]
         require(not (healthy and unsaved), "lost", f"a healthy run has closed without saving {unsaved}")
         if not healthy:

@@ -105,6 +105,7 @@ class Reference:
         self._batches = _batches(records)
         self._plans: dict[tuple[str, str], Record] = {}  # by key and parameter
         self._time = 0.0
+        self._agrees = False
 
     def has_closing(self) -> bool:
         return (self.step, True) in self._batches
@@ -127,7 +128,10 @@ class Reference:
     def _ignore(self, *_: Any) -> None:
         pass
 
-    agree = publish = release = _ignore
+    publish = release = _ignore
+
+    def agree(self, value: float) -> None:
+        self._agrees = True
 
     def apply(self, step: int, time: float, last: bool) -> frozenset[str]:
         self.step = step
@@ -169,7 +173,8 @@ class Reference:
     def _force(self, plan: Record, is_new: bool) -> None:
         (first,), series = plan.command.parts, plan.command.args
         (name,), value = first.args, float(np.interp(self._time, series["times"], series["values"]))
-        if first.key in self._objects and (is_new or self._objects[first.key][name] != value):
+        is_forced = is_new or (not self._agrees and self._time < series["times"][-1])
+        if first.key in self._objects and (is_forced or self._objects[first.key][name] != value):
             self._objects[first.key][name] = value
             self._effects.update(("applied", *first.effects))
 

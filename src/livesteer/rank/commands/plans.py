@@ -60,6 +60,7 @@ class Plans:
         self.running = {index: it for index, it in self.held.items() if it.times}
         self.are_apart = False  # True if each rank has last read them at its own time.
         self.times = ModelTimes(comm)
+        self._by_own_clocks = False  # It stays true at a step at which they meet for one series' end.
         self._comm = comm
         self.unsettled: set[int] = set()  # Some rank's parameter may not have the value that these last gave it here.
         self._targets = targets
@@ -99,7 +100,8 @@ class Plans:
     def read_time(self, own: Times, solver_agrees: bool) -> float | None:
         """The time to go by at this step. Collective. It is None on all ranks if they have met, and one has none."""
         plans = self.running.values()
-        if not solver_agrees and all([it.command.format >= OWN_CLOCKS_FORMAT for it in plans]):
+        self._by_own_clocks = not solver_agrees and all([it.command.format >= OWN_CLOCKS_FORMAT for it in plans])
+        if self._by_own_clocks:
             end = min([_end_of(it) for it in plans])
             judged = self.times.compare(own, end)[1]
             if judged is None or not judged >= end:
@@ -124,10 +126,11 @@ class Plans:
         ((name, before),) = plan.command.args.items()
         value = value_at(plan, time) if time == time else before
         has_stood = value == before and index not in self.unsettled
-        if time >= _end_of(plan) and (has_stood or plan.command.format < WHOLE_FORMAT):
+        is_over = time >= _end_of(plan)
+        if is_over and (has_stood or plan.command.format < WHOLE_FORMAT):
             plan.times = plan.values = b""
             del self.running[index]
-        if value == before and not anyway:
+        if value == before and not anyway and (is_over or not self._by_own_clocks):
             return None
         plan.command = replace(plan.command, args={name: value})
         return plan.command
