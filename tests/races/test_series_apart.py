@@ -20,6 +20,7 @@ STEPS = np.arange(100, 900)
 class Forced(Toy):
     parted_from = math.inf  # From this step on, the clock of each rank but the first is a little ahead.
     agrees_at = ()
+    may_track = True  # Only the first rank's checkpoint counts, since each holds its own rank's times.
 
     def declare(self):
         super().declare()
