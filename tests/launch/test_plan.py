@@ -113,6 +113,8 @@ def test_a_run_is_replaced_or_moved_only_when_asked(tmp_path):
     assert "made by `livesteer init`" in livesteer("demo", "--dir", tmp_path).output
     assert load_cluster(tmp_path) == first
     token = json.loads((tmp_path / "connection.json").read_text())["token"]
+    assert "`livesteer adopt`" in livesteer("init", "--dir", tmp_path, "--nodes", "c,d,e", "--resume").output
+    assert livesteer("adopt", "--dir", tmp_path).exit_code == 0  # No gateway has run in a copy.
     moved = init(tmp_path, "--nodes", "c,d,e", "--resume")
     assert (moved.run_id, moved.secret, moved.nodes) == (first.run_id, first.secret, ["c", "d", "e"])
     assert "can't be moved" in livesteer("init", "--dir", tmp_path, "--resume", "--gateway-hosts", "a,b,c").output
@@ -278,6 +280,7 @@ def test_a_moved_run_keeps_the_settings_that_are_not_given_again(tmp_path):
         return json.loads((tmp_path / "connection.json").read_text())["gateways"][0].partition(":")[0]
 
     init(tmp_path, "--budget", "0.01", "--own-cores", "--https")
+    assert livesteer("adopt", "--dir", tmp_path).exit_code == 0  # No gateway has run in a copy.
     moved = init(tmp_path, "--resume", "--nodes", "c1")
     assert (moved.budget, moved.shared_cores, scheme()) == (0.01, False, "https")
     moved = init(tmp_path, "--resume", "--budget", "0.05", "--no-https")

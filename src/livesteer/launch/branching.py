@@ -137,7 +137,7 @@ def _laid_out_like(old: Cluster, port: int | None) -> Cluster:
         old.layout, id=old.layout.id and secrets.token_hex(4), version=0, nodes_lost=0, port=first, moved={}
     )
     own = ("run_id", "secret", "gateways", "stations", "standbys", "log")
-    return replace(old, layout=layout, **{name: getattr(new, name) for name in own})
+    return replace(old, layout=layout, written_in="", **{name: getattr(new, name) for name in own})
 
 
 def _with_own_files(options: list[str], folder: Path) -> list[str]:

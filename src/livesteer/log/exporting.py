@@ -150,7 +150,8 @@ async def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, folder:
     check_not_parted(log, heeded := marks_in(folder, cluster))
     if not marks.mark_beside(log.resolve()).exists():  # A file that no gateway has written may only point to the home.
         found = home.find(log, folder, cluster)
-        if found.home and found.way[0].stored and found.state is not home.Is.HOME:
+        is_unwritten = found.way and found.way[0].last[0] <= (cluster.restore.position if cluster.restore else 0)
+        if is_unwritten and found.home and found.way[0].stored and found.state is not home.Is.HOME:
             raise UsageError(f"the log's home is {found.home.data.path}; do this in that folder, on its machine")
     acked, doubt, has_ended = await ask_gateways(cluster, [*heeded, marks.mark_beside(log.resolve())])
     store = SqliteStore(log, cluster.origin, read_only=True, marks=heeded)

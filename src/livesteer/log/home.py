@@ -113,17 +113,29 @@ def log_path(cluster: Cluster, folder: str | Path) -> Path:
 
 
 def log_of(folder: Path, cluster: Cluster, data: Path | None = None) -> Path:
-    """Where the lone gateway of this folder keeps its log: under `data`, in the folder, or where the marks say."""
+    """Where the lone gateway of this folder keeps its log: under `data`, in the folder, or where the marks say.
+
+    A copy from before the first start has no marks, but it may share the first folder's --data.
+    """
     own = log_path(cluster, (data or folder / "runs") / cluster.run_id / "gateway0")
-    marked = [Path(os.fsdecode(it.place)) for it in marks.read_marks(marks.marks_in(folder, cluster)).values()]
-    return marked[0] if marked and not (data or own.exists()) else own
+    if data or own.exists():
+        return own
+    first = Path(cluster.written_in.partition(":")[2] or folder)
+    shared = [it for it in _marked_logs(first, cluster) if not it.resolve().is_relative_to(first.resolve())]
+    return [*_marked_logs(folder, cluster), *shared, own][0]
+
+
+def _marked_logs(folder: Path, cluster: Cluster) -> list[Path]:
+    with suppress(PermissionError):  # It may be the folder of another user, who has handed over a copy.
+        return [Path(os.fsdecode(it.place)) for it in marks.read_marks(marks.marks_in(folder, cluster)).values()]
+    return []
 
 
 def find(log: Path, folder: Path, cluster: Cluster) -> Found:
     """It changes nothing. A damaged file passes for the home, so that whoever opens it names the damage."""
     if not (own := _read(log := log.resolve())):
         return Found(Is.HOME, [])
-    is_marked = _is_marked(folder, cluster)
+    is_marked = bool(_marked_logs(folder, cluster))
     way, state = [own if own.home or is_marked else own._replace(home=_first_home(folder, cluster))], Is.HOME
     while (home := way[-1].home) and not home.data.is_at(log.parent):
         if way[1:] and home.data.is_at(way[-1].path.parent):
@@ -131,8 +143,8 @@ def find(log: Path, folder: Path, cluster: Cluster) -> Found:
             break
         path = log_path(cluster, home.data.path).resolve()
         is_first = not (own.home or way[1:]) and _cluster_in(home.folder.path, cluster)
-        is_yet_to_begin = is_first and not _is_marked(home.folder.path, cluster)
-        other = _read(path) if path.exists() or is_yet_to_begin else None
+        is_yet_to_begin = is_first and not _marked_logs(home.folder.path, cluster)
+        other = _read(path) if os.path.exists(path) or is_yet_to_begin else None
         if not other or path in [it.path for it in way]:
             only_data_moved = is_marked and home.folder.is_at(folder)  # Those marks show whether this file is behind.
             is_of_old_format = own.home and not way[-1].stored
@@ -144,10 +156,6 @@ def find(log: Path, folder: Path, cluster: Cluster) -> Found:
     if any(not _holds(own, it) for it in way[1:]) or _has_newer_layout(found, cluster):
         return found._replace(state=Is.BEHIND)
     return found
-
-
-def _is_marked(folder: Path, cluster: Cluster) -> bool:
-    return bool(marks.read_marks(marks.marks_in(folder, cluster)))
 
 
 def _read(log: Path) -> _File | None:
@@ -249,7 +257,8 @@ def check_is_newest(folder: Path, cluster: Cluster, doubts_unused: bool = True, 
         names_host = any(it.host for it in marks.read_marks([witness]).values())
         may_run_elsewhere = names_host and marks.is_left_behind(cluster, 0, witness)
     else:
-        may_run_elsewhere = doubts_unused or (found.state is Is.HOME and marks.is_unused_copy(folder, cluster))
+        is_for_a_host = cluster.layout.id and found.state is Is.HOME and marks.is_unused_copy(folder, cluster)
+        may_run_elsewhere = doubts_unused or bool(is_for_a_host)
     if may_run_elsewhere:
         raise UsageError(why_moved(log, cluster))
 
@@ -332,7 +341,7 @@ async def hand_on(folder: Path, cluster: Cluster, heir: int) -> None:
 async def adopt(log: Path, folder: Path, cluster: Cluster) -> None:
     """Makes this file the home, on a person's word that no gateway has gone on without it."""
     paths = marks.marks_in(folder, cluster)
-    if not (log.exists() or _is_marked(folder, cluster)):
+    if not (log.exists() or _marked_logs(folder, cluster)):
         _prepare(log, folder, cluster)
     disown(log.parent)
     async with aclosing(SqliteStore(log, cluster.origin, marks=paths)) as store:
