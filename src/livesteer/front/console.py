@@ -76,7 +76,9 @@ class ConsoleRoutes:
         ended = connections.sessions.named_by(await http.read_body(request, list[str], "a list of receipts") or [])
         if ended and len(connections.keyring.banned) >= REVOKED_MAX:
             raise BadRequest("the run can't list any more ended sessions; have its owner revoke your token")
-        connections.keyring.ban(ended)
+        if fresh := ended - connections.keyring.banned:
+            connections.keyring.ban(fresh)
+            connections.sweep()  # This closes the sessions' connections.
         await log.revoke(ended)
         return web.Response(status=204)
 
