@@ -48,7 +48,7 @@ def test_a_replay_ends_in_the_state_that_the_run_ended_in(saved, checkpoint, exp
     while replayed.advance() < last["step"]:
         pass
     replayed.steering.close()
-    assert replayed.steering.index == len(read(saved / "history.json"))
+    assert replayed.steering._commands.index == len(read(saved / "history.json"))
     assert replayed.state() == {key: last[key] for key in ("level", "gauged", "river")}
 
 
