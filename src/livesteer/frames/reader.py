@@ -180,8 +180,10 @@ class RankReader:
                 for it in held:
                     reads.add(self, it)
                 return overlaid
-        copy = edits.restored(self._memory(ref.slot, form.room)[: form.room], records)
-        fence()
+        offset = None
+        while offset != (offset := self.follow(ref.slot)):  # Following a move later would not mend a torn copy.
+            copy = edits.restored(self._memory(ref.slot, form.room)[: form.room], records)
+            fence()
         if not self.intact(held):
             raise FrameLost
         return np.ndarray(form.shape, form.dtype, copy, form.offset, form.strides)

@@ -15,6 +15,7 @@ from livesteer.agent.bulk.holds import Hold
 from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.bulk.store_writer import StoreWriter
 from livesteer.client.bulk.transfer import Transfer
+from livesteer.frames import edits
 from livesteer.wire import bulk
 from tests.frames.scene import DOMAIN, KEY, Scene, field
 
@@ -85,11 +86,11 @@ def test_a_node_writes_its_step_to_a_store_though_the_field_is_edited_meanwhile(
 
 def test_a_chunk_that_is_edited_as_it_is_sent_arrives_with_its_step(tmp_path):
     scene, hold, before = held(tmp_path)
-    edits = [7]
+    pending = [7]
 
     def send(stream, buffers):
-        if edits:
-            scene.water.edit("bed")[...] = edits.pop()
+        if pending:
+            scene.water.edit("bed")[...] = pending.pop()
         stream.sendall(b"".join(buffers))
 
     port, transfer, arrived = object.__new__(BulkPort), object.__new__(Transfer), np.empty(scene.shape)
@@ -103,4 +104,25 @@ def test_a_chunk_that_is_edited_as_it_is_sent_arrives_with_its_step(tmp_path):
         sender.start()
         transfer._receive(near, stripe)
         sender.join()
-    assert not edits and np.array_equal(arrived, before)
+    assert not pending and np.array_equal(arrived, before)
+
+
+def test_a_gather_that_undoes_one_edit_in_a_copy_is_not_torn_by_the_next(tmp_path, monkeypatch):
+    scene = Scene(tmp_path, cells=256)
+    scene.water["bed"][...] = before = np.random.default_rng(0).random(scene.shape)
+    frame, restored, pending = scene.advance(), edits.restored, [7]
+    scene.water.edit("bed", [0])[0] = 3
+    hold = Hold(frame, KEY, ["bed"], 600.0)
+    hold.pin()
+
+    def overtaken(memory, records):
+        if pending:
+            scene.water.edit("bed")[...] = pending.pop()
+        return restored(memory, records)
+
+    monkeypatch.setattr(edits, "restored", overtaken)
+    with hold.reading():
+        pieces = hold.frame.pieces(KEY)
+        hold.chunks = MeshChunks(pieces, {"bed": "bed"}, items_in(pieces, list(DOMAIN)), 1 << 30)
+    is_right = b"".join(StoreWriter._slabs(SimpleNamespace(_hold=hold), "bed", 0)) == before.tobytes()
+    assert not pending and is_right
