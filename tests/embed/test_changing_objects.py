@@ -100,3 +100,14 @@ def test_the_solver_goes_on_after_a_group_deletes_what_it_wrote(start_cluster, t
         ended = client.command_all([("pond", "add", {"field": "depth", "value": 1}), *RESTS[deleter]]).wait()
         assert "the sluice is stuck" in ended.error and ("taken back" in ended.error) == (deleter == "nothing")
         assert client["job"].set(turns=1).wait().status == "applied"
+
+
+@pytest.mark.parametrize("condition", ["livesteer_looking()||last", "last||livesteer_looking()", "livesteer_looking()"])
+def test_the_last_step_is_kept_only_with_its_own_layout(start_cluster, build, condition):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=None)
+    cluster.start_command([build("looking.c", f"-DCONDITION={condition}")], env={"LIVESTEER_LANE": "boundary"})
+    cluster.wait_simulation()
+    with cluster.connect(timeout=60) as client:
+        reply = client["plate"].max("u", last_kept=True)
+    assert reply.value == reply.step == reply.position[0] - 0.5
+    assert reply.step == 199 or "last" not in condition

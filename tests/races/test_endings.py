@@ -243,12 +243,30 @@ def test_a_run_that_has_not_kept_its_last_step_says_so_at_once_and_ends_subscrip
     assert user.call(lambda run: run["row"].sum("level", last_kept=True)).step < world.job.step
 
 
+def test_the_last_step_is_not_used_if_the_solver_was_told_that_nothing_looks(boot):
+    class Careless(Lazy):
+        def between_steps(self):
+            self.looking = self.steering.looking
+
+    world = boot(toy=Careless, lane="boundary")
+    user = world.user("ann").ready()
+    run_to(world, 30)
+    world.job.end()
+    world.until(lambda: world.job.ended, "the run has not ended")
+    world.run(0.5)
+    assert any("if last or steering.looking" in line for line in world.story)
+    assert answered(world, user.ask()).reply.step < world.job.step
+
+
 @pytest.mark.parametrize("reduces", [True, False])
 def test_the_last_step_is_kept_if_the_solver_asks_about_looking_before_it_tests_last(boot, reduces):
     class AskingFirst(Lazy):
         def between_steps(self):
             self.told = self.steering.looking
             self.looking = self.told or self._is_last()
+            if self.looking:  # With no such call, it would be the same to the library as the solver above.
+                self._laid_out = None
+                self._show()
 
     world = boot(toy=AskingFirst, lane="boundary", reduces=reduces)
     user = world.user("ann").ready()

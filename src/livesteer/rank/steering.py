@@ -109,11 +109,10 @@ class Steering:
     def looking(self) -> bool:
         """After `agree`: whether `apply` or `publish` may use the objects now. If not, they needn't be up to date.
 
-        It is the same on all ranks. The last step always uses them, so test `looking or last`, in either order.
+        It is the same on all ranks. The last step always uses them, so test `last or looking`. The other order works
+        too, if the solver then sets the same layouts and fields at each look. If it may not have, the step isn't kept.
         """
-        self._boundary.excused |= not self._boundary.looking
-        self._boundary.lazy = True
-        return self._boundary.looking
+        return self._boundary.tell_looking()
 
     def mesh(
         self,
@@ -299,7 +298,8 @@ class Steering:
         if not last:
             return self._boundary.apply(step, time)
         self._commands.is_last = True
-        self._boundary.apply_last(step, time)
+        if not self._boundary.apply_last(step, time):
+            return self._go_on_unkept()
         with self._publisher.bindings:
             return self._commands.apply_rest()
 
@@ -359,6 +359,16 @@ class Steering:
         self._commands.failures.raise_held()
         if self._unsaved and not self._ledger.pending:
             self._unsaved.check(self.step)
+
+    def _go_on_unkept(self) -> frozenset[str]:
+        if self._comm.rank == 0:
+            logger.warning(
+                "step %d is not kept, since steering.looking was false there, and the solver was not seen to set its "
+                "objects again. At the last step, bring them up to date without asking: if last or steering.looking",
+                self.step,
+            )
+        self._commands.is_last = False
+        return self._commands.apply_rest()
 
     def _is_in_a_fork(self) -> bool:
         """A child that exits through the solver's `with` or `finally` must leave the run and its ranks alone."""

@@ -346,6 +346,24 @@ def test_a_close_with_no_last(monkeypatch, caplog, last):
     assert ("found no breach in 1 steps" in caplog.text) == last
 
 
+@pytest.mark.parametrize("asks_at_the_end", [True, False])
+def test_looking_at_the_last_step(caplog, asks_at_the_end):
+    def solver(steering, rank):
+        return lambda step: (step == 6 and not asks_at_the_end) or steering.looking
+
+    expect(run(solver), None)
+    assert caplog.text.count('"current objects" may be broken') == asks_at_the_end
+
+
+@pytest.mark.parametrize(("savers", "together"), [((0, 1), True), ((0, 1), False), ((0,), False)])
+def test_a_checkpoint_that_leaves_its_tracks_in_files(caplog, savers, together):
+    def solver(steering, rank):
+        return lambda step: step > 1 and rank in savers and steering.checkpoint(together=together)
+
+    expect(run(solver), None)
+    assert caplog.text.count('"saving together" may be broken') == (not together)
+
+
 def test_an_exit_with_no_last(monkeypatch):
     monkeypatch.setenv("LIVESTEER_CHECK", "1")
     with pytest.raises(UsageError, match='"last step" is broken'), livesteer.attach() as steering:

@@ -85,7 +85,8 @@ int livesteer_progress(int64_t *step, int64_t *index);
 /* Replaces `value` with its minimum over all ranks, in place of the solver's own reduction. Collective. */
 int livesteer_agree(double *value);
 /* After livesteer_agree: whether this boundary uses the objects. If not, layouts can wait. The last step always
- * uses them, so test `livesteer_looking() || last`, in either order. */
+ * uses them, so test `last || livesteer_looking()`. The other order works too, if the solver then sets the same layouts
+ * at each look. If it may not have, the step isn't kept. */
 bool livesteer_looking(void);
 /* Runs the commands that are due. Call it once for each accepted step, with a rising number. Collective. */
 int livesteer_apply(int64_t step, double time);

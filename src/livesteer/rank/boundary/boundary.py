@@ -39,6 +39,7 @@ from livesteer.rank.boundary import parting
 from livesteer.rank.boundary.accounts import Accounts
 from livesteer.rank.boundary.due import Frame, Standing, are_answers_due, decide
 from livesteer.rank.boundary.lane import Lane
+from livesteer.rank.boundary.refreshes import NOT_ASKED, REFRESHED, Refreshes
 from livesteer.rank.boundary.voter import Voter
 from livesteer.rank.collectives.comm import Timed
 from livesteer.rank.commands.commands import NOTHING, Commands
@@ -67,7 +68,7 @@ class Boundary:
         *("_kept_serial", "_lane", "_last_due", "_ledger", "_may_fall_due", "_node", "_objects", "_ordinal", "_passed"),
         *("_passed_before", "_passed_word", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
         *("_sensor", "_settled", "_skips", "_steps", "_stood_at", "_unfinished", "_untimed", "_voted", "_voter"),
-        *("_words", "_writer", "accounts", "before_standing_frame", "excused", "lazy", "looking"),
+        *("_words", "_writer", "accounts", "before_standing_frame", "_excused", "_lazy", "_refreshes", "looking"),
     )
 
     def __init__(
@@ -113,8 +114,9 @@ class Boundary:
     def _init_state(self) -> None:
         # What the solver has been told since the last `apply`.
         self.looking = True
-        self.lazy = False  # True if the solver asks, so that what it binds is for the sake of whatever is due.
-        self.excused = False  # True if the solver has been told that nothing is looking.
+        self._lazy = False  # True if the solver asks, so that what it binds is for the sake of whatever is due.
+        self._excused = False  # True if the solver has been told that nothing is looking.
+        self._refreshes = Refreshes(self._bindings.refreshed)
         self._reopened = False  # True if one `agree` found that nothing is looking, and a later one that something is.
         self._agreed = False
         self._reduces = False  # True if the last boundary had an `agree`.
@@ -174,6 +176,12 @@ class Boundary:
         sensor.add_quick(sensor.left_at)
         return value
 
+    def tell_looking(self) -> bool:
+        self._excused |= not self.looking
+        self._lazy = True
+        self._refreshes.note_question()
+        return self.looking
+
     def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:
         if not last and self._passed_word[0] <= step:
             self._passed_word[0] = int(step) + 1
@@ -189,7 +197,9 @@ class Boundary:
         self._sensor.steps += 1
         self._steps += 1
         self.looking = True
-        self.excused = self._agreed = self._voted = False
+        if self._refreshes.is_open:
+            self._refreshes.note_apply(self._excused)
+        self._excused = self._agreed = self._voted = False
         if self._asked or self._frame is not _NONE:
             self._keeping = _NONE if waits else self._frame
             self._answering = self._asked and not waits
@@ -207,23 +217,26 @@ class Boundary:
             self._voter.start_next(step)
         return effects
 
-    def apply_last(self, step: int, time: float | None) -> None:
+    def apply_last(self, step: int, time: float | None) -> bool:
         """As `apply`; then end the voting, and have the next `publish` keep a frame that lasts. Collective.
 
-        By passing `last` the solver says that its objects are up to date, whatever `looking` has told it.
+        False if the objects may be stale (refreshes.py). This is then no last boundary.
         """
-        self.excused = False
+        freshness = self._refreshes.vote(self._objects.own) if self._excused else NOT_ASKED
         node = self._node
         vote = parting.LAST + int(step)
         self.apply(step, time, last=True)
         self.catch_up()
         with parting.watched(vote, lambda: node is not None and node.ints[PASSED] > step):
-            self._part(vote)
+            if self._part(vote, freshness) not in (REFRESHED, NOT_ASKED):
+                return False
+        self._deferring = False
         self._voter.parted = True
         self._skips = 0
         if self._attempt:
             self._voter.align()
             self._keeping = _LASTING
+        return True
 
     def meet_to_save(self, step: int) -> None:
         """Raises unless all ranks are taking a checkpoint. A ballot that is under way stays so. Collective."""
@@ -327,9 +340,9 @@ class Boundary:
             return Publishing.DONE
         return Publishing.OWED if self._ordinal == self._steps - 1 else Publishing.OPEN
 
-    def _part(self, vote: int) -> None:
+    def _part(self, vote: int, value: float = 0.0) -> float:
         self._voter.finish()
-        self._voter.part(vote, short=self._reduces and self._skips > 0, alone=not self._reduces)
+        return self._voter.part(vote, short=self._reduces and self._skips > 0, alone=not self._reduces, value=value)
 
     def _agree_without_ballot(self, value: float) -> float:
         began = clock.now_s()
@@ -400,7 +413,7 @@ class Boundary:
     def _keeps_its_word(self) -> bool:
         """Whether some rank was told that nothing is looking, so that the work must stay due. Collective."""
         with self._sensor.aside(UPKEEP):
-            self._comm.minimum(votes := np.array([-float(self.excused)]))
+            self._comm.minimum(votes := np.array([-float(self._excused)]))
         self._reopened = False
         self.looking = self.looking and not votes[0]
         return bool(votes[0])
@@ -412,8 +425,8 @@ class Boundary:
             binding_s = publisher.take_binding_s()
             lending_s = publisher.take_lending_s()
             if not self._binding_clock:
-                self._sensor.add(cause if self.lazy else UPKEEP, binding_s)
-                self._bound_s += binding_s * self.lazy
+                self._sensor.add(cause if self._lazy else UPKEEP, binding_s)
+                self._bound_s += binding_s * self._lazy
                 self._sensor.add(UPKEEP, lending_s)
             if editing_s := publisher.take_editing_s():
                 self._sensor.add(FRAMES, editing_s)

@@ -245,19 +245,20 @@ class Voter(Votes):
             self.count(False)
             sensor.add_quick(began)
 
-    def part(self, vote: int, short: bool, alone: bool) -> None:
-        """Say that this rank ends. Collective, and no ballot may be under way.
+    def part(self, vote: int, short: bool, alone: bool, value: float = 0.0) -> float:
+        """Say that this rank ends, and return the least `value`. Collective, and no ballot may be under way.
 
         Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`.
         """
         votes = np.full(len(self._short_votes if short else self.votes), inf)
-        votes[: _ENDING_MOST + 1] = 0.0, vote, -vote
+        votes[: _ENDING_MOST + 1] = value, vote, -vote
         if alone and self._start and self._accounts.rhythm.span_steps:
             self._start(votes).Wait()
         else:
             self._comm.minimum(votes)
         if votes[_ENDING] != -votes[_ENDING_MOST]:
             self._refuse_parting(votes[_ENDING], -votes[_ENDING_MOST])
+        return float(votes[_VALUE])
 
     def _refuse_parting(self, least: float, most: float) -> None:
         self.parted = True

@@ -40,6 +40,11 @@ class Contract(Enum):
         "A handler may depend only on its arguments and on what a checkpoint restores. Send a file's contents or a "
         "random seed as an argument"
     )
+    CURRENT_OBJECTS = "At the last step, bring the objects up to date without asking: if last or steering.looking"
+    SAVING_TOGETHER = (
+        "If all ranks can save at one point of the program, call checkpoint(together=True), which is "
+        "livesteer_checkpoint_together in C"
+    )
     DELETE_BEFORE_SAVING = "Delete the object before that step's checkpoint, or give the new object another name"
 
     @property

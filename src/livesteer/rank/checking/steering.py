@@ -86,9 +86,11 @@ class CheckedSteering(Steering):
         self._forced: set[tuple[str, str]] = set()  # Each rank has read these parameters by its own clock.
         self._deleted_after_saving: dict[str, int] = {}  # The step of each, by name.
         self._checked_steps = 0
+        self._has_asked = False  # True if the solver has read `looking` since the last `publish`.
 
     @property
     def looking(self) -> bool:
+        self._has_asked = True
         return True
 
     def writing(self, *arrays: np.ndarray) -> None:
@@ -109,12 +111,16 @@ class CheckedSteering(Steering):
             self._findings.meet(f"apply({step}{', last=True' * bool(last)})")
             calmly(self._publisher.traces.check, self._own(Fielded))
         self._findings.step = step
+        if last and self._has_asked and self._comm.rank == 0:
+            evidence = "the solver read `looking` at its last step, where an ordinary run may find it false"
+            self._findings.hint(Contract.CURRENT_OBJECTS, "", evidence)
         try:
             return super().apply(step, time, last=last)
         finally:
             self._publisher.traces.end_commands()
 
     def publish(self, step: int, time: float, *arguments: Any, **options: Any) -> Any:
+        self._has_asked = False
         if self._is_checking():
             self._findings.meet(f"publish({step})")
             if step == self.step:
@@ -128,6 +134,10 @@ class CheckedSteering(Steering):
             # The others may be waiting in the solver's own exchange, so a checked run doesn't wait for them for ever.
             with parting.watched(parting.SAVING, others_went_on=lambda: True):
                 self._findings.meet("checkpoint(together=True)")
+        is_whole = together or self._closed or self._commands.is_last or self._commands.applying
+        if not is_whole and self._comm.rank == 0 and self._comm.size > 1:
+            evidence = "this checkpoint leaves tracks in files, which may be gone or incomplete at a resume"
+            self._findings.hint(Contract.SAVING_TOGETHER, "", evidence)
         return super().checkpoint(together=together)
 
     def _end(self) -> None:

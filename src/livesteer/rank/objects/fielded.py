@@ -136,6 +136,8 @@ class Fielded(Steerable):
 
     def bind(self, field: str, binding: Binding) -> None:
         """For another language or kind of memory, whose binding must itself keep up with the solver."""
+        if field in self.bound:
+            self._bindings.refreshed.add((self.spec.name, field))
         self.unbind(field)
         self.bound[field] = binding
 
@@ -325,6 +327,7 @@ class Fielded(Steerable):
     def _set_table(self, table: Layout | Rows | Topology) -> None:
         self.table = table
         self._bindings.has_new_table = True
+        self._bindings.refreshed.add((self.spec.name, ""))
         self.bounds.clear()
         self.unchanged.clear()
         for shapes in self._shapes.values():
