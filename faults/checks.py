@@ -168,9 +168,7 @@ def is_held_up(trial: Trial, read: Read) -> bool:
     """Whether the ranks had stalled, or may have been waiting to close, or one has a fault that is not yet mended."""
     if any(since < read.done and read.sent < until + TOLD_S for since, until in trial.stalls):
         return True
-    attempt = trial.attempts[read.attempt - 1]
-    # Without `last`, the last step is not kept, and nor is any that has the commands of `close()`.
-    closing = read.done > min(attempt.stopped + 1.0, attempt.finished)
+    closing = read.done > trial.attempts[read.attempt - 1].stopped + 1.0
     return closing or _is_unmended(trial, [it for it in trial.faults if it.role == "rank"], read.sent, read.done)
 
 
@@ -189,22 +187,10 @@ def honest_deaths(trial: Trial) -> Iterator[str]:
             yield f"{describe(read)} was told of a rank's death while all were alive"
 
 
-def _names_a_missing_last(trial: Trial, read: Read) -> bool:
-    """Whether it was refused as the manual says of a solver that breaks its contract by passing no `last`.
-
-    The error must name the step at which an attempt had really ended, and the cure. The run was not well again yet.
-    """
-    told = "the run has ended at step {} without keeping it, which takes apply(last=True)"
-    stops = [it.stopped for it in trial.attempts if it.finished < read.done and told.format(it.steps) in read.error]
-    return any(not any(stop + TOLD_S < at < read.sent for at in trial.well_at) for stop in stops)
-
-
 def honest_gaps(trial: Trial) -> Iterator[str]:
     """An incomplete reply names real ranks on their real nodes. No fault is blamed on the request."""
     for read in trial.reads:
         if read.status == "bad_request" and _has_excuse(read.error) and read.questions:
-            continue
-        if read.status == "ended" and not trial.names_last and _names_a_missing_last(trial, read):
             continue
         if read.status not in _HONEST:
             yield f"{describe(read)} is valid, yet got {read.status}: {read.error}"

@@ -15,11 +15,32 @@ from faults.stage import Setting, perform
 from tests.support import unmet
 
 
+def violations(trial, folder):
+    """The checks excuse nothing to a solver that breaks its contract by passing no `last`, so its price is set here.
+
+    After its last step, `last_kept` may give an older one. Any other query is refused with that step and the cure,
+    until the run is well again.
+    """
+    if trial.names_last:
+        return check(trial, folder).violations
+    told = "the run has ended at step {} without keeping it, which takes apply(last=True)"
+
+    def is_due(read):
+        stops = [it.stopped for it in trial.attempts if it.finished < read.done and told.format(it.steps) in read.error]
+        return any(not any(stop + checks.TOLD_S < at < read.sent for at in trial.well_at) for stop in stops)
+
+    refusals = [it for it in trial.reads if it.status == "ended" and is_due(it)]
+    due = {f"{checks.describe(it)} is valid, yet got ended: {it.error}" for it in refusals}
+    # The checks take an attempt to be closing from a second after it was stopped.
+    attempts = [msgspec.structs.replace(it, stopped=min(it.stopped, it.finished - 1.0)) for it in trial.attempts]
+    return [it for it in check(msgspec.structs.replace(trial, attempts=attempts), folder).violations if it not in due]
+
+
 def play(folder, scenario, seed, budget=1.0, **ways):
     """The default budget would refuse most of the commands, so it is lifted but for one trial."""
     setting = Setting(Crowd(seed, 120.0, 6, processes=1), 1, budget=budget, **ways)
     trial = perform(folder, setting, scenario, AbacusStage)
-    assert not check(trial, folder).violations, f"in {folder}"
+    assert not violations(trial, folder), f"in {folder}"
     assert {sent.front for sent in trial.sent if sent.status == "applied"} == {"native", "http", "websocket"}
     return trial
 
@@ -57,19 +78,20 @@ def test_a_solver_whose_steps_skip_resumes_from_before_and_after_closing(tmp_pat
 
 @pytest.fixture(scope="module")
 def unnamed(tmp_path_factory):
-    return play(tmp_path_factory.mktemp("unnamed"), partial(scenarios.closings, rounds=3), 3, names_last=False)
+    folder = tmp_path_factory.mktemp("unnamed")
+    return folder, play(folder, partial(scenarios.closings, rounds=3), 3, names_last=False)
 
 
 def test_a_solver_that_never_passes_last_resumes_from_after_closing(unnamed):
-    assert len(unnamed.attempts) == 4
+    assert len(unnamed[1].attempts) == 4
 
 
 @pytest.mark.parametrize("harm", [(" at step ", " at step 1"), ("last=True", "")])
 def test_a_refusal_after_its_last_step_must_name_that_step_and_the_cure(unnamed, harm):
-    trial = copy.deepcopy(unnamed)
+    folder, trial = copy.deepcopy(unnamed)
     read = next(it for it in trial.reads if it.status == "ended")
     read.error = read.error.replace(*harm)
-    assert len(list(checks.honest_gaps(trial))) == 1
+    assert len(violations(trial, folder)) == 1
 
 
 def test_a_solver_that_passes_last_needs_no_excuse_after_its_last_step(tmp_path):
@@ -78,10 +100,9 @@ def test_a_solver_that_passes_last_needs_no_excuse_after_its_last_step(tmp_path)
     assert any(it.status == "ok" and it.step == trial.attempts[it.attempt - 1].steps for it in trial.reads)
 
 
-@unmet("bug 1523: no frame has the commands of close()")
+@unmet('bug 1523: the solver breaks the contract "last step", so no frame has the commands of close()')
 def test_its_replies_need_no_excuse_after_its_last_step(unnamed):
-    attempts = [msgspec.structs.replace(it, finished=math.inf) for it in unnamed.attempts]
-    trial = msgspec.structs.replace(unnamed, attempts=attempts, names_last=True)
+    _, trial = unnamed
     assert not [*checks.honest_gaps(trial), *checks.never_backwards(trial)]
 
 

@@ -128,7 +128,7 @@ def test_an_attempt_that_would_pass_a_closing_is_refused_and_each_cure_works(boo
     assert not skipping.refusal and last_seen(skipping) == last_seen(world.replay(step + 3)) == 0
 
 
-@unmet("bug 1095: an attempt that goes on has no place for what `close()` applied")
+@unmet('bug 1095: the solver breaks the contract "last step", so a resume has no place for what `close()` applied')
 def test_a_resume_passes_a_closing_whose_checkpoint_was_never_written(boot):
     world = boot(toy=Closing)
     user = world.user("ann").ready()

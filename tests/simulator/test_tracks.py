@@ -412,7 +412,11 @@ def test_a_share_that_is_lost_or_damaged_is_named_with_the_steps_that_it_costs(t
         assert (told in reply.problem) == (toy is Sea)
 
 
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 756: only a rank that calls checkpoint() saves a share")
+@pytest.mark.xfail(
+    strict=True,
+    raises=Incomplete,
+    reason='bug 756: the solver breaks the contract "saving together", and only a rank that saves leaves a share',
+)
 def test_a_checkpoint_on_one_rank_keeps_a_track():
     with World(Shape(toy=SavingAlone, checkpoint_every=2)) as world:
         user = begin(world, ["peak"])

@@ -68,7 +68,11 @@ def test_small_shares_are_kept_for_a_solver_that_saves_at_every_step(monkeypatch
     assert shares.read(places[0] / "0") == b"share"
 
 
-DROPPED = pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 756: only so many checkpoints' files are kept")
+DROPPED = pytest.mark.xfail(
+    strict=True,
+    raises=Incomplete,
+    reason='bug 756: the solver breaks the contract "saving together", and disk space for its files is bounded',
+)
 
 
 @pytest.mark.parametrize("toy", [MeetingSea, pytest.param(Sea, marks=DROPPED)])

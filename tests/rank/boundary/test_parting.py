@@ -37,7 +37,11 @@ def test_a_checked_run_ends_with_the_cure_even_if_its_other_ranks_wait_in_an_exc
     assert ended.returncode and "or leave out together" in ended.stderr and "saved" not in ended.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=LaunchError, reason="bug 532: the others never come to a call of the library's")
+@pytest.mark.xfail(
+    strict=True,
+    raises=LaunchError,
+    reason='bug 532: the solver breaks the contract "same calls", and the others never come to a call of ours',
+)
 def test_it_also_ends_a_job_whose_other_ranks_wait_in_an_exchange(start_cluster):
     cluster = start_cluster(nodes=1, ranks=2, saltmarsh=None)
     cluster.start_command(simulation("saving_alone", "exchanges", 20, "together"), ranks=2)
