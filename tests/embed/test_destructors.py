@@ -52,3 +52,34 @@ def test_its_destructors_run_if_it_has_exceptions_and_the_command_fails(start_cl
     cluster.wait_simulation()
     assert outcome.status == "failed" and "depth" in outcome.error
     assert [it for it in ("held", "released") if (tmp_path / it).exists()] == [left]
+
+
+GUARDED = """
+#include <livesteer.h>
+#include <exception>
+#include <unistd.h>
+static int calls;
+static int64_t dredge(void *) HOW
+int main() {
+    auto own = std::get_terminate();
+    livesteer_attach(nullptr, nullptr, 0, nullptr);
+    livesteer_parameters("job", "", 0, nullptr, nullptr);
+    livesteer_command("job", "dredge", nullptr, nullptr, dredge, nullptr, nullptr);
+    for (int step = 1; calls < 2; step++) usleep(20000), livesteer_apply(step, step), livesteer_publish(step, step);
+    livesteer_close();
+    return own != std::get_terminate();
+}
+"""
+READ = 'double depth; calls++; livesteer_get(LIVESTEER_ARGUMENTS, "depth", &depth);'
+
+
+@pytest.mark.parametrize("how", ["noexcept { READ return 1; }", "{ try { READ } catch (...) {} return 1; }"])
+def test_the_command_fails_and_the_job_goes_on_if_the_exception_cannot_pass(start_cluster, tmp_path, how):
+    (tmp_path / "guarded.cpp").write_text(GUARDED.replace("HOW", how).replace("READ", READ))
+    run("c++", "guarded.cpp", "-std=c++11", "-Wextra", *STRICT, *config(), "-o", "guarded", cwd=tmp_path)
+    cluster = start_cluster(command=[tmp_path / "guarded"], nodes=1, ranks=1, budget=0.5)
+    with cluster.connect(timeout=20) as client:
+        for _ in range(2):
+            outcome = client["job"].command("dredge").wait()
+            assert outcome.status == "failed" and "depth" in outcome.error
+    cluster.wait_simulation()

@@ -65,7 +65,9 @@ void livesteer_remove_unwinder(livesteer_unwinder *unwinder) {
 }
 
 void livesteer_leave_callback(void) {
-    if (running_under) running_under->leave();
+    livesteer_unwinder *unwinder = running_under;
+    running_under = NULL; /* An exception is tried only once, and the callback has failed even if it swallows it. */
+    if (unwinder) unwinder->leave();
     if (innermost_callback) longjmp(*innermost_callback, 1);
 }
 
@@ -81,12 +83,13 @@ int livesteer_must(int code, const char *file, int line) {
 static int64_t call_back(livesteer_callback function, void *data) {
     fenv_t *floats = solver_floats;
     jmp_buf here, *outer = innermost_callback;
-    livesteer_unwinder *outer_unwinder = running_under;
+    livesteer_unwinder *outer_unwinder = running_under, *unwinder = unwinders;
     volatile int64_t result = LIVESTEER_FAILED;
     message[0] = 0;
     if (floats) fesetenv(floats);
-    innermost_callback = &here, running_under = unwinders;
-    if (!setjmp(here)) result = running_under ? running_under->run(function, data) : function(data);
+    innermost_callback = &here, running_under = unwinder;
+    if (!setjmp(here)) result = unwinder ? unwinder->run(function, data) : function(data);
+    if (running_under != unwinder) result = LIVESTEER_FAILED;
     innermost_callback = outer, running_under = outer_unwinder;
     if (floats) fegetenv(floats), fesetenv(FE_DFL_ENV);
     return result;

@@ -4,9 +4,8 @@
  *
  * - A process has one run. Objects and fields are named by text. Call from one thread at a time.
  * - A call that fails prints the cause and ends the program. Inside a callback it ends that callback instead, as a
- *   failure: by longjmp in C, and in C++ by an exception, which the callback must let pass. To check errors yourself,
- *   define LIVESTEER_CHECK_ERRORS before including this file. A result of 0 is then success, and after any other,
- *   livesteer_error() gives the cause.
+ *   failure: by longjmp in C, and in C++ by an exception. To check errors yourself, define LIVESTEER_CHECK_ERRORS
+ *   before including this file. A result of 0 is then success, and after any other, livesteer_error() gives the cause.
  * - `fields`, `params` and `options` are Python's keyword arguments, written as the inside of a TOML table:
  *   "level = {unit = 'm', low = 0}, bed = 'm'". They may be NULL.
  * - Arguments are copied, except the arrays that are bound.
@@ -229,6 +228,9 @@ void livesteer_remove_unwinder(livesteer_unwinder *unwinder);
 #endif
 
 #if defined(__cpp_exceptions) && __cplusplus >= 201103L
+extern "C++" {
+#include <exception>
+}
 /* Each C++ file adds an unwinder for as long as its code is loaded, so that a failed call runs the destructors. */
 static struct livesteer_exceptions : livesteer_unwinder {
     livesteer_exceptions() {
@@ -243,7 +245,22 @@ static struct livesteer_exceptions : livesteer_unwinder {
         livesteer_add_unwinder(this);
     }
     ~livesteer_exceptions() { livesteer_remove_unwinder(this); }
-    struct failed_call {};
+    /* If the exception can't pass a function, such as one that is noexcept, the callback is left by longjmp. */
+    struct failed_call {
+        failed_call() {
+            if (std::get_terminate() != jump) solvers() = std::set_terminate(jump);
+        }
+        ~failed_call() { std::set_terminate(solvers()); }
+        static std::terminate_handler &solvers() {
+            static std::terminate_handler handler;
+            return handler;
+        }
+        static void jump() {
+            std::set_terminate(solvers());
+            livesteer_leave_callback();
+            std::terminate();
+        }
+    };
 } livesteer_exceptions_of_this_file;
 #endif
 
