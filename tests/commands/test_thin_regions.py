@@ -6,8 +6,9 @@ import shapely
 import shapely.affinity
 from msgspec.structs import replace
 
-from livesteer import Field
+from livesteer import Field, Region
 from livesteer.client import put_back
+from livesteer.commands.outlines import Outline
 from tests.commands.ranks import Ranks
 from tests.commands.test_against_a_model import Scene
 
@@ -138,6 +139,27 @@ def test_ordinary_regions_are_applied(kind):
     land, random = Land(kind), np.random.default_rng(3)
     for shape in [it for _ in range(8) for it in ordinary(random)]:
         assert land.write("add", shape, value=1)[0].fate == "applied"
+
+
+@pytest.mark.parametrize("kind", ["even", "triangles"])
+def test_no_triangle_whose_angles_are_20_degrees_or_more_has_a_gap(kind):
+    land, random = Land(kind, 1), np.random.default_rng(4)
+    for size, (turn, x, y) in zip(random.uniform(2, 6, 300), random.uniform(0, 1, (300, 3)), strict=True):
+        wedge = shapely.Polygon(size * np.array([(0, 0), (1, -0.177), (1, 0.177)]) + (15 + x, 15 + y))
+        assert land.write("set", shapely.affinity.rotate(wedge, 360 * turn), value=1)[0].fate != "partial"
+
+
+def test_a_plump_outline_has_no_gap_to_look_for():
+    random, centres, plump = np.random.default_rng(5), np.arange(-9.0, 10), 0
+    for count in random.integers(3, 12, 400):
+        turns = (np.arange(count) + random.uniform(0, 0.9, count)) / count * 2 * np.pi * random.choice([1, -1, 2])
+        ring = np.transpose([np.cos(turns), np.sin(turns)]) * random.uniform(random.uniform(0.1, 1), 1, (count, 1))
+        outline = Outline(Region((*(8 * ring).min(0), *(8 * ring).max(0)), [[8 * ring]]))
+        if outline.is_plump:
+            plump += 1
+            assert shapely.LinearRing(ring).is_simple
+            assert not any(len(outline.grid_gaps([centres * it + 0.3, centres * it])) for it in (1, 2, 4))
+    assert 50 < plump < 300
 
 
 @pytest.mark.parametrize("kind", KINDS)

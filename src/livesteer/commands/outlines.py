@@ -1,13 +1,14 @@
 """Where a region's outline runs among cells: which cells it crosses, and where the region slips between their centres.
 
 A *gap* is a place where a region passes between two neighbouring centres and holds neither, as a thin dike does. Every
-corner of a polygon may do that too, so it counts only if the part of the region that it cuts off is long. A small
+corner of a polygon may do that too, so it counts only if the part that it cuts off is long and narrow. A small
 polygon that holds no centre, among others that do, is also a gap. Nothing here depends on which rank has a cell.
 """
 
 from __future__ import annotations
 
 from collections.abc import Iterator
+from functools import cached_property
 
 import numpy as np
 
@@ -16,9 +17,10 @@ from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 
 SHRUNK = 1 - 1e-6  # A cell is shrunk so, lest an outline that runs along its edge be taken to cross it.
-# A gap cuts off over a third of the outline, but that is kept within these numbers of cells. So a corner of over 40°
-# never makes one, nor does one of over 15° in a large polygon.
-_CUT_CELLS_MIN, _CUT_CELLS_MAX = 3, 8
+# The outline that a gap cuts off is longer than so many cells, and than so many times the region's width at the gap.
+# So a corner of 20° or more never makes one.
+_CUT_CELLS, _CUT_WIDTHS = 3, 6
+_MARGIN_CELLS = 8  # beyond a region's or a rank's own, among which gaps are sought
 _SMALL_CELLS = 2  # A shape that is only so many cells across is one place, and has no length to leave a hole in.
 _PAIRS_AT_ONCE = 1 << 14
 
@@ -35,6 +37,19 @@ class Outline:
         self.bounds = np.array([(it[0].min(0), it[0].max(0)) for it in polygons])  # of each polygon
         self.lengths = np.hypot(*(self.ends - self.starts).T)
         self._lows, self._highs = np.minimum(self.starts, self.ends), np.maximum(self.starts, self.ends)
+
+    @cached_property
+    @np.errstate(all="ignore")
+    def is_plump(self) -> bool:
+        """If so, it has no gap on any mesh. It goes once round its middle, and its sides' lines keep away from that.
+
+        The way round between two places is then at most π/2 (furthest corner / nearest line)² times the straight way.
+        """
+        starts, ends = self.starts - (middle := self.bounds[0].mean(0)), self.ends - middle
+        areas = cross(starts, ends)
+        turn = np.arctan2(areas, (starts * ends).sum(1)).sum()
+        nearest, furthest = np.nanmin(areas * np.sign(turn) / self.lengths), np.hypot(*starts.T).max()
+        return not self.ring[-1] and abs(turn) < 3 * np.pi and furthest < nearest * np.sqrt(2 * _CUT_WIDTHS / np.pi)
 
     def crossing(self, middles: np.ndarray, halves: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Each of some boxes that a side runs through, with that side."""
@@ -86,7 +101,7 @@ class Outline:
         is_gap = (links[one] == links[other]) & (self.polygon[sides[one]] == self.polygon[sides[other]])
         at, rings = self.lengths.cumsum()[sides] - (1 - on_side) * self.lengths[sides], self.ring[sides]
         around, apart = np.bincount(self.ring, self.lengths)[rings[one]], np.abs(at[one] - at[other])
-        longest = (around / 3).clip(*np.outer([_CUT_CELLS_MIN, _CUT_CELLS_MAX], np.hypot(*link[one].T)))
+        longest = np.hypot(*link[one].T) * np.maximum(_CUT_CELLS, _CUT_WIDTHS * (on_link[other] - on_link[one]))
         is_gap &= (np.minimum(apart, around - apart) > longest) | (rings[one] != rings[other])
         if is_gap.any():
             holds = self.region.contains(*np.array([middles[is_gap], a[one[is_gap]], b[one[is_gap]]]).T)
@@ -136,7 +151,8 @@ def gaps_of_level(grid: Grid, level: int, outline: Outline, within: np.ndarray |
 
     Only those `within` such a box are sure to be right.
     """
-    region = outline.region
+    if not (region := outline.region).is_box and outline.is_plump:
+        return np.empty((0, 2, grid.dim), np.int64)
     span, box = grid.span(region.bounds, level), np.reshape(grid.box(region.bounds), (2, 3))
     counts = np.array([grid.values(level, it) for it in range(grid.dim)])
     if region.is_box:  # All of a long box is a gap, if it lies between two rows of centres.
@@ -148,7 +164,7 @@ def gaps_of_level(grid: Grid, level: int, outline: Outline, within: np.ndarray |
             span[:, axis] += (-1, 0) if is_before and span[0, axis] else (0, 1)
         return span[None]
     near = span if within is None else span.clip(*within)
-    first, end = np.maximum(near[0] - _CUT_CELLS_MAX, 0), np.minimum(near[1] + _CUT_CELLS_MAX, counts)
+    first, end = np.maximum(near[0] - _MARGIN_CELLS, 0), np.minimum(near[1] + _MARGIN_CELLS, counts)
     places = outline.grid_gaps([grid.centres(level, it, np.arange(first[it], end[it])) for it in (0, 1)])
     edges = [grid.edges(level, it, np.arange(first[it], end[it] + 1)) for it in (0, 1)]
     cells = np.transpose([edges[it].searchsorted(places[:, it], "right") - 1 for it in (0, 1)]) + first[:2]

@@ -113,8 +113,9 @@ def _with_gaps(target: Target, field: str, region: Region, staged: Staged) -> St
         return staged
     if region.is_box and (sides >= 2 * topology.runs().radius).all():
         return staged
-    outline, centres = Outline(region), topology.positions(False)
-    rows, sides = _near(topology, outline, 2)
+    if (outline := Outline(region)).is_plump:
+        return staged
+    centres, (rows, sides) = topology.positions(False), _near(topology, outline, 2)
     rows, sides = rows[topology.owned[False][rows]], sides[topology.owned[False][rows]]
     a = corners = topology.coordset[topology.connectivity[rows]]
     b, count = np.roll(corners, -1, 1), corners.shape[1]
