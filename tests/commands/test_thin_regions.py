@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from livesteer import Field, Region
 from livesteer.client import put_back
 from livesteer.commands.outlines import Outline
+from livesteer.rank.objects import hidden
+from livesteer.rank.objects.ghosts import pool
 from tests.commands.ranks import Ranks
 from tests.commands.test_against_a_model import Scene
 
@@ -211,3 +213,19 @@ def test_a_gather_that_is_put_back_after_coarsening_shows_no_hidden_value(associ
     assert (fate, values - {5}) == (("applied", set()) if association == "element" else ("partial", {7}))
     assert scene.job.apply(replace(command, surveyed=False), rules=5).fate == "applied"  # as format 5 logged it
     assert min([it.cells.min() for it in scene.patches]) == -1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_part_that_is_put_back_after_a_regrid_needs_only_the_patches_near_it(seed, monkeypatch):
+    region, found, pooled = [0.2, 0.3, 2.4, 1.7], [], []
+    monkeypatch.setattr(hidden, "pool", lambda comm, own, sizes: pooled.append(own) or pool(comm, own, sizes))
+    for part in (None, region):
+        scene = Scene(seed, levels=3, nested=True, dtype="float64", memory="listed", ranks=2)
+        saved = scene.gather(part)
+        scene.regrid()
+        pooled.clear()
+        scene.put_back(saved)
+        found.append(np.concatenate([it.cells[scene.chosen(it, region)] for it in scene.patches]))
+    np.testing.assert_allclose(*found)
+    table = np.concatenate(pooled).reshape(-1, 5)
+    assert (table[:, 1] >> table[:, 0] <= 4).all()

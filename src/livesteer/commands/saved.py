@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterator
-from functools import cached_property
+from functools import cache, cached_property, partial
 
 import numpy as np
 
@@ -27,7 +27,7 @@ class SavedPatches:
     """`table` has a row of level, lo and hi for each patch. `values` and `known` have their cells end to end.
 
     `method` says what a cell takes of finer ones. `radians` is the unit of y, if that is a latitude.
-    `finer` has such rows, end to end, for all ranks' present patches above level 0, if those hide others.
+    `finer` has such rows, end to end, for the present patches above level 0 near the region, if those hide others.
     """
 
     def __init__(
@@ -55,10 +55,9 @@ class SavedPatches:
         self._starts = np.append(0, sizes.cumsum()).astype(np.int64)
         self._values = values.reshape(-1)
         self._known = np.broadcast_to(True, values.size) if known is None else known.reshape(-1)
-        self._finer = self._gone = table[:0]
-        if finer is not None:
-            self._finer = finer.reshape(-1, table.shape[1])
-            self._gone = table[(self._level > 0) & ~np.isin(_as_words(table), _as_words(self._finer))]
+        finer = table if finer is None else finer.reshape(-1, table.shape[1])
+        gone = table[:0] if finer is table else table[~np.isin(_as_words(table), _as_words(finer))]
+        self._gone, self._finer = [cache(partial(_Shadows, grid, it)) for it in (gone, finer)]  # by level
 
     def take(self, block: PatchCells) -> Taken:
         found = []
@@ -68,22 +67,10 @@ class SavedPatches:
                 found.append(self._cut(same, *spans.T))
             else:
                 found.append(self._regridded(block.level, *spans.T))
-            if len(self._gone) and (was_hidden := self._under(self._gone, block.level, *spans.T)).any():
-                is_uncovered = was_hidden & ~self._under(self._finer, block.level, *spans.T)
+            if (gone := self._gone(block.level)).width and (was_hidden := gone.within(*spans.T)).any():
+                is_uncovered = was_hidden & ~self._finer(block.level).within(*spans.T)
                 found[-1] = self._uncovered(found[-1], is_uncovered, block.level, *spans.T)
         return np.stack([it[0] for it in found]), np.stack([it[1] for it in found]) != 0
-
-    def _under(self, table: np.ndarray, level: int, first: np.ndarray, end: np.ndarray) -> np.ndarray:
-        """Which of a box's cells have their centres under the finer of some patches."""
-        grid, table = self._grid, table[table[:, 0] > level]
-        ratio, more = grid.refinement[table[:, 0]] // grid.refinement[level], np.array(extras(grid.stagger, grid.dim))
-        lo, hi = np.hsplit(table[:, 1:], 2)
-        shift = np.where(more, ratio - 1, (ratio - 1) // 2)
-        lo, hi = ((lo + shift) // ratio).clip(first, end), ((hi + more + shift) // ratio).clip(first, end)
-        found = np.zeros((end - first)[::-1], bool)
-        for patch in np.flatnonzero((lo < hi).all(1)).tolist():
-            found[_box(lo[patch] - first, hi[patch] - first)] = True
-        return found
 
     def _uncovered(self, own: Taken, chosen: np.ndarray, level: int, first: np.ndarray, end: np.ndarray) -> Taken:
         if self._grid.stagger or not chosen.any():
@@ -187,6 +174,27 @@ class SavedPatches:
                     np.add.at(array, index, more)
         mean = (total / np.maximum(weight, 1e-300)).clip(least, most) if self._method in MEANS else sample
         yield _box(0 * first, end - first), ({MAX: most, MIN: least}.get(self._method, mean), known), filled > 1 - 1e-9
+
+
+class _Shadows:
+    """A level's cells whose centres lie under the finer of some patches."""
+
+    def __init__(self, grid: Grid, table: np.ndarray, level: int) -> None:
+        table = table[table[:, 0] > level]
+        ratio, more = grid.refinement[table[:, 0]] // grid.refinement[level], np.array(extras(grid.stagger, grid.dim))
+        (lo, hi), shift = np.hsplit(table[:, 1:], 2), np.where(more, ratio - 1, (ratio - 1) // 2)
+        lo, hi = (lo + shift) // ratio, (hi + more + shift) // ratio
+        order = lo[:, 0].argsort()
+        self._lo, self._hi, self._lefts = lo[order], hi[order], lo[order, 0]
+        self.width = int((hi - lo)[:, 0].max(initial=0))
+
+    def within(self, first: np.ndarray, end: np.ndarray) -> np.ndarray:
+        near = slice(*self._lefts.searchsorted([first[0] - self.width + 1, end[0]]))
+        lo, hi = np.maximum(self._lo[near], first) - first, np.minimum(self._hi[near], end) - first
+        found = np.zeros((end - first)[::-1], bool)
+        for patch in np.flatnonzero((lo < hi).all(1)).tolist():
+            found[_box(lo[patch], hi[patch])] = True
+        return found
 
 
 def _as_words(table: np.ndarray) -> np.ndarray:

@@ -38,8 +38,7 @@ def consult(comm: Communicator, mesh: Mesh | None, command: Command, rules: int)
     field, region = command.args["field"], Region.from_wire(command.args["region"])
     mesh = mesh if mesh and field in mesh.spec.fields else None
     if is_gather(command):
-        table = np.column_stack([mesh.layout.level, mesh.layout.lo, mesh.layout.hi]) if mesh else np.empty((0, 1))
-        return {"finer": _pooled(comm, table[table[:, 0] > 0].astype(np.int64))}
+        return {"finer": _pooled(comm, _finer_near(mesh, region) if mesh else np.empty(0, np.int64))}
     found = [*_suspects(mesh, field, region)] if mesh and mesh.spec.nested else []
     found += _in_gaps(mesh, field, Outline(region)) if mesh and rules >= EXACT_FORMAT else ()
     suspects = _pooled(comm, np.concatenate([np.empty((0, _COLUMNS), np.int64), *found])).reshape(-1, _COLUMNS)
@@ -53,6 +52,14 @@ def consult(comm: Communicator, mesh: Mesh | None, command: Command, rules: int)
     comm.minimum(votes)
     counted, is_gap, has_missed = is_own & (votes[:-1] > 0), suspects[:, 0] == suspects[:, 1], votes[-1]
     return {"hidden": int((counted & ~is_gap).sum()), "gaps": 0 if has_missed else int((counted & is_gap).sum())}
+
+
+def _finer_near(mesh: Mesh, region: Region) -> np.ndarray:
+    """A row of level, lo and hi for each of this rank's patches above level 0 that may cover a part of the region."""
+    grid, layout = grid_of(mesh.spec), mesh.layout
+    (first, end), ratio = grid.span(region.bounds, 0), grid.refinement[layout.level]
+    is_near = ((layout.lo // ratio <= end + 1) & (layout.hi // ratio >= first - 1)).all(1)
+    return np.column_stack([layout.level, layout.lo, layout.hi]).astype(np.int64)[is_near & (layout.level > 0)]
 
 
 def _pooled(comm: Communicator, own: np.ndarray) -> np.ndarray:
