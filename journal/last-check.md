@@ -22,7 +22,7 @@ Each run then has a fault during a pause, a crash with a restore from a backup, 
 
 ## What is promised, and how it is checked
 
-After each sound run, 31 violations are planted one at a time in a copy of its record. The judge must find each under the right promise, and has every time.
+After each sound run, 32 violations are planted one at a time in a copy of its record. The judge must find each under the right promise, and has every time.
 
 | Promise | What the judge compares | Planted |
 |---|---|---|
@@ -33,7 +33,7 @@ After each sound run, 31 violations are planted one at a time in a copy of its r
 | A client sees its confirmed commands and never goes back. No command applies before a step that its sender saw | Each client's timeline | 2 |
 | A subscription goes on until the run ends | The order of its updates, and the last one's step | 2 |
 | A parameter follows its series | Its value on each rank at each step | 1 |
-| A track is the same to the bit after a resume, or says what it lacks | Every sample of `max`, `first` and `duration`. No more steps may be lacking than it admits, and no share may be lost if all ranks saved one | 5 |
+| A track is the same to the bit after a resume, or says what it lacks | Every sample of `max`, `first` and `duration`. No more steps may be lacking than it admits, and no share may be lost if all ranks saved one. It must be the newest track of its name, by its order's index | 6 |
 | A record lists its gaps, and keeps what it has shown | Every row, and the last series against all earlier ones | 3 |
 | An alarm fires once, at the first step beyond its limit | Its step, value and action, with a fault just as it falls due | 2 |
 | A pause stands, and `advance` takes so many steps | The steps of a reply and of a command | 1 |

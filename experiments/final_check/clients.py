@@ -120,11 +120,12 @@ class Client:
 
     async def read_tracks(self) -> None:
         for how in TRACKS:
-            with self.trying("track"):
+            with self.trying("track") as asked:
                 it = await self.run["grid"].tracked(how, timeout=5, allow_partial=True)
                 if any(gap.ranks for gap in it.missing):  # One that lacks only steps is still judged.
                     continue
                 facts = {name: it.result.get(name) for name in ("when", "since_step", "steps_missed", "problem")}
+                facts |= {"order": it.result["order"], "index": it.index, "seen": asked.seen}
                 self.record.tracks.append(Note(how=how, attempt=it.attempt, step=it.step, value=it.value, **facts))
 
     async def read_series(self, since: int | None = None) -> None:

@@ -193,16 +193,23 @@ class Judge:
         """A track must be exact, but for as many steps as it says that it has missed."""
         is_branch, notes = notes is not None, notes or self.record.tracks
         waves = np.array([wave(step) for step in range(max([it.step for it in notes], default=0) + 1)])
-        born = {(it.kind, it.step) for it in self.record.commands if it.step}
         for it in notes:
             past, value = waves[it.since_step : it.step + 1], np.ma.filled(it.value, np.nan)
-            if (it.how, it.since_step) not in born or (it.steps_missed and not it.problem):
-                yield "it misstates its beginning, or gives no cause for what it lacks", brief(it)
+            if (it.order, it.since_step) != self.newest_order(it):
+                yield "it is not the newest track of its name, or misstates its beginning", brief(it)
+            if it.steps_missed and not it.problem:
+                yield "it gives no cause for what it lacks", brief(it)
             if "share" in (it.problem or "") and (it.attempt < self.record.lone_attempt or is_branch):
                 yield "it lost shares that every rank had saved", brief(it)
             is_only_stopped = (it.problem or "").startswith("it was stopped")  # What it lacks then follows its step.
             if not _fits(Note(**vars(it) | {"steps_missed": 0}) if is_only_stopped else it, past, value):
                 yield "wrong values", brief(it)
+
+    def newest_order(self, track: Note) -> tuple[int, int] | None:
+        """The index and step of the last order of that name which the reply, or its reader, had reached."""
+        seen_step = track.seen[1] if track.seen[0] == track.attempt else 0
+        orders = [(it.index, it.step) for it in self.record.commands if it.kind == track.how and it.step]
+        return max([it for it in orders if it[0] <= track.index or it[1] <= seen_step], default=None)
 
     def author(self, attempt: int, step: int) -> int:
         """The attempt whose work at `step` is in the past of `attempt`."""

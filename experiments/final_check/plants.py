@@ -77,6 +77,13 @@ def lose_shares(record: Record, admits: bool) -> None:
     record.tracks = [peak]
 
 
+def order_anew(record: Record) -> None:
+    """The reply is then of a track that had been replaced."""
+    peak = track(record, "max")
+    [first] = [it for it in record.commands if it.index == peak.order]
+    record.commands.append(Note(**vars(first) | {"index": peak.index, "step": peak.step}))
+
+
 PLANTS: list[tuple[str, str, Callable[[Record], Any]]] = [
     ("one_step", "a sample of the step before", lambda it: spoil(reply(it, "grid", "window"), -AGE)),
     ("one_step", "a silently missing sample", lambda it: spoil(reply(it, "grid", "window"), np.ma.masked)),
@@ -100,6 +107,7 @@ PLANTS: list[tuple[str, str, Callable[[Record], Any]]] = [
     ("tracks", "a long duration", lambda it: spoil(one := track(it, "duration"), DT * (1 + 2 * one.steps_missed))),
     ("tracks", "lost shares that go unsaid", lambda it: lose_shares(it, False)),
     ("tracks", "shares lost for no cause", lambda it: lose_shares(it, True)),
+    ("tracks", "an older track of the same name", order_anew),
     ("records", "a wrong row", lambda it: it.series[-1].rows.update({min(it.series[-1].rows): 1.0})),
     ("records", "an unlisted gap", lambda it: (lose_a_row(it, False), it.series.pop(-2))),
     ("records", "a row shown and then lost", lambda it: lose_a_row(it, True)),

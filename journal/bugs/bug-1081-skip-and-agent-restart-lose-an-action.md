@@ -12,5 +12,6 @@ A model found it, testing the fix of [bug 761](bug-761-resume-repeats-a-firing-w
 An alarm that is tested anew, as in a branch, still misses the steps at which an agent is down, as in any run. Its series lists them as a gap.
 
 **Test.** `test_an_applied_action_survives_an_unrelated_skip`, in `tests/past/test_skipped_firings.py`, which now gives `keep`. The refusal is in `tests/past/test_what_ifs.py`.
+The test after it has the alarm tested anew across an agent's restart, and `tests/past/test_days.py` has random days that keep firings.
 
 **Cost.** Such a resume takes a second launch, and `attach` has one more argument.

@@ -10,6 +10,6 @@ A model found it, testing [the rule for firings](../firings-and-skips.md), which
 
 **Fix.** It says that a resume tests the alarm anew, and names the alarm's index, whose skip rules the action out. The changelog says so too.
 
-**Test.** The words have none. `tests/past/test_changed_pasts.py` holds both behaviours.
+**Test.** `test_each_way_that_the_refusal_offers_for_a_firing_does_what_it_says`, in `tests/past/test_skipped_firings.py`, follows the message's advice in a replay and a resume.
 
 **Cost.** None.

@@ -12,4 +12,4 @@ A model saw it once, in the last check with seed 903. It is a fault of the harne
 
 **Cost.** Up to about a second at a site's start, on a busy host. Two sites can still meet, about once in 2,000 times that they launch in the same second.
 
-**Test.** None, since it would depend on chance.
+**Test.** `tests/faults/test_site.py` starts four sites. Without the fix, their jobs all get one pid.

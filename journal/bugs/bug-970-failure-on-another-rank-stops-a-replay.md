@@ -12,6 +12,6 @@ The simulator's generated programs found it, in seed 21, once a6e84c5d had shift
 Dropping the comparison would have let a handler that fails for another cause go unnoticed. Outcomes of earlier releases have no digest, and are compared as before.
 The first draft let a regrid that failed on other ranks pass, since that itself changed the digest. So a command that sets a table has none either.
 
-**Test.** `test_it_may_fail_on_other_ranks_if_the_patches_have_been_dealt_otherwise`, in `tests/races/test_failing_again.py`, failed before. Other changes had by then shifted seed 21 away from this case.
+**Test.** `test_it_may_fail_on_other_ranks_if_the_patches_have_been_dealt_otherwise`, in `tests/races/test_failing_again.py`, failed before. Other changes had by then shifted seed 21 away from this case, so the test after that one replays it directly.
 
 **Cost.** A failed command reads each rank's tables once, and one of its reductions has a word for each rank. If fields stay changed, it takes one more.

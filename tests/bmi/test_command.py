@@ -156,12 +156,13 @@ def test_a_resume_makes_its_steps_as_the_run_did(tmp_path):
     assert "this run has --updates 3" in (tmp_path / "said").read_text()
 
 
-def test_the_status_says_so_while_the_model_refuses_a_series(tmp_path):
+@pytest.mark.parametrize("at_the_stop", [1e9, 52], ids=["lasting", "run out"])
+def test_the_status_says_so_while_the_model_refuses_a_series(tmp_path, at_the_stop):
     def refusals():
         return [it for it in run.status().problems if "did not take rain" in it]
 
     with steered(tmp_path, ZOO, "zoo") as run:
-        for is_cancelled, last in ((True, 1e9), (True, 52), (False, 1e9)):  # The job can be stopped all the same.
+        for is_cancelled, last in ((True, 1e9), (True, 52), (False, at_the_stop)):  # The job can still be stopped.
             while True:
                 now = run["inputs"].values().time
                 plan = run["inputs"].follow("rain", [now + 50, now + 51, now + last], [1, -1, -1])

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import re
 from dataclasses import replace
 from unittest.mock import patch
 
@@ -11,7 +12,7 @@ import pytest
 from livesteer.gateway.past.alarms import Alarms
 from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, branch, end, in_doubt, pour, reach, restore, resume, water
 from tests.past.test_firm_orders import day, order
-from tests.past.test_records import alarms, do, start
+from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
 
 
@@ -79,6 +80,54 @@ def test_an_applied_action_survives_an_unrelated_skip(restarts):
             world.start("agent0")
         reach(world, forgotten.step + 350)
         assert water(world.job) < before + 15
+
+
+@pytest.mark.parametrize(("down", "up"), [(5, 15), (30, 120), (30, 500)], ids=["early", "late", "after the forget"])
+def test_an_alarm_that_is_tested_anew_across_an_agents_restart_acts_or_lists_the_steps_that_it_lacks(down, up):
+    with World(POND) as world:
+        user = start(world)
+        unrelated = pour(user, gate=1)
+        do(user, "alarm", "high", *DEPTH, above=100, then=SHUT)
+        reach(world, (opened := pour(user, inflow=1).step) + 300)
+        [fired], forgotten = alarms(user), do(user, "forget", "high").step
+        world.job.kill()
+        user = resume(world, None, skip=(unrelated.index, fired.index))
+        reach(world, opened + down)
+        world.kill("agent0")
+        world.until(lambda: world.job.step >= opened + up, "the run has stopped", 60)
+        world.start("agent0")
+        reach(world, forgotten + 350)
+        end(world)
+        series, actions = read(user, "high"), user.call(lambda run: run.history(after=fired.index + 1))
+        lacking = [step for first, last in series.gaps for step in range(first, last + 1)]
+        assert (fired.step in lacking) == (up > 100) and all(it > opened + down for it in lacking)
+        if opened + up > forgotten:
+            assert lacking[-1] == forgotten - 1 and not actions and water(world.job) == world.job.step - opened
+        else:
+            [action], due = actions, max([fired.step, *[it + 1 for it in lacking]])
+            assert action.command.args["step"] == due <= max(fired.step, opened + up + 40)
+            assert water(world.job) == action.outcome.step - opened
+            assert action.outcome.step <= max(due + 15, opened + up + 60)  # The agent must first link up.
+
+
+@pytest.mark.parametrize("skips_the_alarm", [False, True])
+def test_each_way_that_the_refusal_offers_for_a_firing_does_what_it_says(skips_the_alarm):
+    with World(POND) as world:
+        user = start(world)
+        unrelated = pour(user, gate=1)
+        do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+        reach(world, last := pour(user, inflow=1).step + 100)
+        world.job.kill()
+        refused = world.launch(skip=(unrelated.index,))
+        world.until(lambda: refused.refusal, "the resume is not refused")
+        words = r"command (\d+) is the firing.*a replay then leaves it out, and a resume tests its alarm anew, which "
+        advice = re.search(words + r"may act again. To rule that out, skip the alarm, command (\d+)", refused.refusal)
+        assert advice, refused.refusal
+        skip = unrelated.index, *map(int, advice.groups()[: 1 + skips_the_alarm])
+        assert water(world.replay(last, skip=skip)) > 90
+        resume(world, None, skip=skip)
+        reach(world, last)
+        assert water(world.job) > 90 if skips_the_alarm else 30 < water(world.job) < 45
 
 
 @pytest.mark.parametrize("has_later_command", [False, True])

@@ -100,6 +100,25 @@ def test_it_may_fail_on_other_ranks_if_the_patches_have_been_dealt_otherwise(boo
     assert not world.job.refusal and newest(user) == before
 
 
+class Soft(Repaired):
+    """Its handler fails on whichever rank has the second patch."""
+
+    @property
+    def failing(self):
+        return (self.rank,) if self.steering._objects.own["mud"].layout.lo[0, 0] == 2 else ()
+
+
+@pytest.mark.parametrize("shift", [1, 2, 3])
+def test_a_replay_goes_on_if_the_patch_that_a_handler_fails_on_is_now_another_ranks(boot, monkeypatch, shift):
+    world = boot(toy=Soft)
+    outcome = steer(world.user("ann").ready(), "dike", "repair")
+    assert (outcome.status, outcome.ranks) == ("failed", (1,))
+    monkeypatch.setattr(Soft, "shift", shift)
+    replay = world.replay(outcome.step + 10, ranks=4)
+    assert [it.rank for it in replay.ranks if it.failing] == [(1 + shift) % 4]
+    assert not replay.refusal and replay.step == outcome.step + 10
+
+
 def test_pieces_that_its_own_failure_has_left_otherwise_are_no_excuse(boot, monkeypatch):
     monkeypatch.setattr(Repaired, "first", "regrid")
     world, _ = first_attempt(boot, "alone")
