@@ -1,4 +1,4 @@
-"""A solver with orders, and commands that meet the rules that format 6 has changed. It keeps to f1502234's interface."""
+"""A solver whose commands meet the rules that format 6 has changed. It keeps to the interface of f1502234."""
 
 from __future__ import annotations
 
