@@ -109,6 +109,8 @@ class Model:
         self.loads[name] = np.where(chosen, np.maximum(changed, 0), load)
         if (chosen & (changed < 0)).any() or (name == "nest" and _has_gap(self._step, args["region"])):
             return "partial"
+        if name == "nest" and chosen.any() and _slips_between(self._step, args["region"]):
+            return "partial"
         return "applied" if chosen.any() else "missed"
 
 
@@ -131,6 +133,17 @@ def _has_gap(step: int, region: tuple[float, ...]) -> bool:
     shown = size[_finest("nest", step - step % shapes.MOVE_STEPS)[y[held].astype(int), x[held].astype(int)]]
     first, end = np.ceil(np.reshape(region, (2, 2, 1)) / shown - 0.5)
     return bool((first == end).any())
+
+
+def _slips_between(step: int, region: tuple[float, ...]) -> bool:
+    """Whether the region runs between two rows of centres, for two cells or more, where `nest` has no finer ones."""
+    (x, y, size), (low, high) = shapes.cells("nest", step), np.reshape(region, (2, 2, 1))
+    is_shown = _finest("nest", step - step % shapes.MOVE_STEPS)[y.astype(int), x.astype(int)] == np.arange(len(x))
+    counts = np.array([[shapes.WIDTH], [shapes.HEIGHT]]) / size
+    first, end = (np.ceil(it / size - 0.5).clip(0, counts) for it in (low, high))
+    cell, middle = np.array([x, y]) // size, ((low + high) / 2 // size).clip(0, counts - 1)
+    is_along = np.where(first == end, cell == middle, (first <= cell) & (cell < end)).all(0)
+    return bool((is_shown & is_along & (first == end).any(0) & ((end - first).max(0) >= 2)).any())
 
 
 @lru_cache(1024)
