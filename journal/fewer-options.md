@@ -6,6 +6,8 @@ Each of these had had two or more fixes, and still had an expected failure. Each
 
 `per_step` promised a limit that no rule could keep, since an action must run at its step ([bug 711](bugs/bug-711-reaction-beyond-per-step.md)). So a reaction had to be safe to repeat anyway. The limit is gone, with the turns and the waiting for them. The clock that ends a batch of handlers now counts reactions too: five commands with a reaction of 0, 30 and 100 ms apply in batches of 5, of 2, and of 1.
 
+That broke the simulator's storm of regrids on shared cores, whose first 5 s added 26%. Receipts are timed by the wall clock, and each had been cut to the rank's own time for the whole batch. With one command in a batch that was exact, and with many it was far too high. Gateways then learned too small a factor between receipts and step time, 1.4 for 3.9, and admitted too much. Receipts now add up to the batch's time, and the test passes unchanged.
+
 Series still share one call. The first try also kept their sharing it with a `set` that comes next. An existing test then failed: a series whose reaction raised made an unrelated `set` end as `failed`, and `per_step` had been the way to avoid that. So only series of format 5 share with a `set`, as they ran.
 
 No log records `per_step`. A value over 256 gave each series its own call, and such a log now replays with one call for all. The error that refuses the argument says so. The BMI runner needs a call for each series, to tell which value the model has refused, and keeps that by an internal switch.

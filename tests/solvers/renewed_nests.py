@@ -16,7 +16,7 @@ level = np.zeros((2000, 2000))  # so large that few steps are kept
 water["level"] = lambda: level
 
 
-@job.command
+@job.command(cost_s=0.01)
 def take(target, values: np.ndarray): ...
 
 

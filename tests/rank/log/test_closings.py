@@ -171,7 +171,8 @@ def test_an_earlier_releases_log_with_a_skip_replays_as_it_ran(tmp_path: Path, s
         state = Job(site, "second", source, last=40, resume="step10", skip=skip).state()
         if (then := replayed(site, source=source, last=40)) != state:
             raise RuntimeError(f"the earlier release's own replay gives {then}, and not {state}")
-        assert replayed(site, last=40) == state
+        # That log doesn't say whether the second attempt repeated what closing had applied.
+        assert replayed(site, last=40, revise="" if skip else "1-2") == state
 
 
 @pytest.mark.parametrize("style", ["plain", "atexit", "no_threads"])

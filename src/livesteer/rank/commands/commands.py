@@ -268,9 +268,10 @@ class Commands:
         return NOTHING if self.is_last or self.pauses.standing else self.take_effects()
 
     def note_cost(self, batch_s: float) -> None:
-        """A receipt's own clock runs on while other processes have the core, and this one doesn't."""
-        for receipt in self._fates.unwritten:
-            receipt.cost_s = min(receipt.cost_s, batch_s)
+        """Make the receipts add up to no more than this. Their clock runs on while other processes have the core."""
+        if (total_s := sum([it.cost_s for it in self._fates.unwritten])) > batch_s:
+            for receipt in self._fates.unwritten:
+                receipt.cost_s *= batch_s / total_s
 
     def tell_standing(self) -> None:
         """Let the agent read the new receipts of a run that stands. They have cost its steps nothing."""
