@@ -41,7 +41,7 @@ def look(target, q):
 
 
 def announce(target, q):
-    target.edit("age")
+    q["edits"].append(target.edit("age"))
 
 
 def write_through_first_edit(target, q):
@@ -62,6 +62,14 @@ def double(target, q):
 
 def double_through_the_target(target, q):
     q["age"] = target["age"] * 2
+
+
+def assign_the_old_value(target, q):
+    q["edits"][0][::-1][0] = 5
+
+
+def keep_a_copy(target, q):
+    q["age"] = q["edits"][0].copy()
 
 
 def rotate(target, q):
@@ -115,6 +123,9 @@ def test_an_edit_that_the_handlers_own_array_lacks_is_not_placed_by_a_guess(firs
         ((edit, double_through_the_target, edit), "applied", [10, 13, 10]),
         ((announce, double), "applied", [10, 10, 10]),
         ((edit, double), "failed", [5, 5, 5]),
+        ((announce, keep_a_copy, look), "applied", [5, 5, 5]),
+        ((edit, assign_the_old_value), "applied", [5, 6, 5]),
+        ((edit, change_another, assign_the_old_value), "failed", [5, 5, 5]),
     ],
 )
 def test_a_command_of_format_5_replays_as_it_ran(moves, fate, ages):

@@ -21,6 +21,32 @@ _SPELLING = re.compile(r"\s*(\*\*|\^)\s*|\s+(?=[/*])|(?<=[/*])\s+")
 _dtype_of = attrgetter("dtype")
 
 
+class Noting(np.ndarray):
+    """Cells that mark where they are assigned, as an edit of format 5 did. A solver may bind copies of them."""
+
+    marks: np.ndarray | None = None  # They are as wide as the cells, so the same strides suit both.
+    start = 0  # The first cell has this address.
+
+    def __array_finalize__(self, source: Any) -> None:
+        marks = getattr(source, "marks", None)
+        if marks is not None and 0 <= self.ctypes.data - source.start < marks.nbytes:
+            self.marks, self.start = marks, source.start
+
+    def __array_wrap__(self, result: np.ndarray, context: Any = None, return_scalar: bool = False) -> Any:
+        return self if result is self else result[()] if return_scalar or not result.ndim else result.view(np.ndarray)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return self.view(np.ndarray).__reduce_ex__(protocol)
+
+    def __setitem__(self, key: Any, values: Any) -> None:
+        super().__setitem__(key, values)
+        if (marks := self.marks) is not None and marks.itemsize == self.itemsize:
+            np.ndarray(self.shape, marks.dtype, marks, self.ctypes.data - self.start, self.strides)[key] = 1
+
+    def fill(self, value: Any) -> None:
+        self[...] = value
+
+
 def checked_stack(array: np.ndarray, dtype: np.dtype, unit: str) -> np.ndarray:
     """The array, or a plain view of it if it carries the declared unit."""
     if hasattr(array, "mask"):
@@ -31,7 +57,7 @@ def checked_stack(array: np.ndarray, dtype: np.dtype, unit: str) -> np.ndarray:
         )
     carried = getattr(array, "units", getattr(array, "unit", None))  # unyt uses one name, and Astropy the other.
     if carried is None:
-        return array
+        return array.view(np.ndarray) if type(array) is Noting else array
     if unit and _spelling(str(carried)) != _spelling(unit):
         raise Unusable(
             f"is in {str(carried)!r}, and is declared in {unit!r}. Declare it in {str(carried)!r}, or if that is "

@@ -11,9 +11,10 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.model.entries import EXACT_FORMAT, FORMAT, WHOLE_FORMAT
+from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.rank.bindings.binding import Unusable
 from livesteer.rank.bindings.device.arrays import DeviceArrays
+from livesteer.rank.bindings.storage import Noting
 
 _CHANGED = (
     "has a setter, so it is edited through a copy, and the solver changed the field or its rows while that was open. "
@@ -24,17 +25,23 @@ _CHANGED = (
 class Draft:
     """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for."""
 
-    def __init__(self, arrays: DeviceArrays, read: Callable[[], Any], row_keys: Callable[[], list[np.ndarray]]) -> None:
-        self._read, self._row_keys = read, row_keys
+    def __init__(self, arrays: DeviceArrays, read: Callable[[], Any], row_keys: Callable[[], Any], rules: int) -> None:
+        self._read, self._row_keys, self._rules = read, row_keys, rules
         self._origin, self._keys = arrays, row_keys()
         self._before = arrays.cells()
-        self._cells = self._before.copy()
-        self.values = arrays.shaped(self._cells)
+        cells = self._cells = self._before.copy()
+        self._assigned = np.zeros(len(cells) * (rules == WHOLE_FORMAT), f"u{cells.itemsize}")
+        if rules == WHOLE_FORMAT:
+            cells = noting = cells.view(Noting)
+            noting.marks, noting.start = self._assigned, cells.ctypes.data
+        self.values = arrays.shaped(cells)
 
-    def send(self, rules: int = FORMAT) -> None:
+    def send(self) -> None:
         """Give the setter what has been edited since the last time. Raises Unusable if that would lose a change."""
-        places = changes(self._before, self._cells)
-        if rules < EXACT_FORMAT and not len(places):
+        rules, places = self._rules, changes(self._before, self._cells)
+        assigned = np.append(places, np.flatnonzero(self._assigned))
+        self._assigned[...] = 0
+        if rules < EXACT_FORMAT and not len(assigned):
             return
         if rules < WHOLE_FORMAT:  # into the arrays that it was copied from, whatever has become of them
             self._origin.put(places, self._cells[places])
@@ -46,9 +53,10 @@ class Draft:
         if rules < EXACT_FORMAT or len(changes(now, self._cells)):  # Otherwise the field has the copy's values already.
             is_untouched = not len(own) and present.wraps_same_arrays(self._origin)
             has_same_rows = is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))
-            if not has_same_rows or len(own if rules >= EXACT_FORMAT else np.intersect1d(own, places)):
+            if not has_same_rows or len(own if rules >= EXACT_FORMAT else np.intersect1d(own, assigned)):
                 raise Unusable(_CHANGED)
-            present.put(places, self._cells[places])
+            if len(places):
+                present.put(places, self._cells[places])
         self.follow(self._read())
 
     def follow(self, present: DeviceArrays) -> bool:

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.budget import clock
-from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
+from livesteer.model.entries import EXACT_FORMAT, FORMAT, WHOLE_FORMAT
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.remote import Remote
@@ -250,7 +250,7 @@ class Fielded(Steerable):
         elif not self.bound[field].setter:
             yield self._open_remote(field, values)
         else:
-            draft = self._draft(field, values)
+            draft = self._draft(field, values, FORMAT)
             yield draft.values
             try:
                 self._finish_write(field, None, draft.send)
@@ -448,8 +448,8 @@ class Fielded(Steerable):
     def _write_key(self, field: str) -> Hashable:
         return self._bindings.drafts.get((self, field)) or self._binding(field)
 
-    def _draft(self, field: str, arrays: Any) -> Draft:
-        return Draft(arrays, partial(self._read, field), self.row_keys)
+    def _draft(self, field: str, arrays: Any, rules: int) -> Draft:
+        return Draft(arrays, partial(self._read, field), self.row_keys, rules)
 
     def _open_remote(self, field: str, arrays: Any) -> Any:
         """What `edit` gives. With a setter, a handler's edits of a field share one copy, so none undoes another."""
@@ -463,12 +463,12 @@ class Fielded(Steerable):
             self._finish_later(field, finish)
             return values
         if not ((draft := bindings.drafts.get((self, field))) and draft.follow(arrays)):
-            draft = self._draft(field, arrays)
+            draft = self._draft(field, arrays, bindings.rules)
         if bindings.rules < WHOLE_FORMAT:
-            self._finish_later(field, partial(draft.send, bindings.rules))
+            self._finish_later(field, draft.send)
         else:
             bindings.drafts[self, field] = draft
-            bindings.writes[draft] = partial(self._finish_write, field, None, partial(draft.send, bindings.rules))
+            bindings.writes[draft] = partial(self._finish_write, field, None, draft.send)
         return draft.values
 
     def _why_unstored(self, field: str, copy: DeviceArrays) -> str:

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.rank.bindings.binding import Unusable
+from livesteer.rank.bindings.storage import Noting
 
 _DLPACK_CPU = 1
 Address = tuple[int, tuple[int, ...]]  # of the first cell, and the strides
@@ -243,8 +244,8 @@ def adopt(array: Any) -> tuple[Library, Any]:
     for kind, module, name in ((CuPy, "cupy", "ndarray"), (Torch, "torch", "Tensor"), (Jax, "jax", "Array")):
         if isinstance(array, getattr(sys.modules.get(module), name, ())):
             return _loaded(kind), array
-    if type(array) is np.ndarray:
-        return _loaded(Library), array
+    if type(array) in (np.ndarray, Noting):
+        return _loaded(Library), np.asarray(array)
     if not is_foreign(array):
         raise Unusable(f"must be a plain array or a list of them, not {type(array).__name__}")
     has_cuda_interface = hasattr(array, "__cuda_array_interface__")
