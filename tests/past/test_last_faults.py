@@ -101,6 +101,7 @@ def check_lacks(user, index):
         tracks.read(user, "peak")
     reply = tracks.read(user, "peak", last_kept=True)
     assert not reply.complete and f"confirmed command {index}" in reply.problem
+    assert [it.reason for it in reply.missing][-1] == f"the confirmed command {index}"
 
 
 def test_a_final_map_that_lacks_a_command_which_close_applied_is_not_given_as_whole():

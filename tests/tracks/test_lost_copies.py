@@ -11,9 +11,10 @@ from livesteer import Unavailable
 from livesteer.gateway import track_copies
 from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.track_store import TrackStore
+from livesteer.gateway.tracks import Tracks
 from livesteer.rank.orders import tracks as rank_tracks
 from livesteer.tracks import finals, shares, windows
-from tests.past.ponds import end, reach
+from tests.past.ponds import end, leave_only_gateways, reach
 from tests.simulator.test_tracks import Sea, begin, check, define, read
 from tests.simulator.world import Shape, World
 
@@ -87,6 +88,51 @@ def test_a_final_map_is_stored_unasked_though_one_rank_is_late_to_leave_its_shar
         assert left_on_nodes(world)
         world.run(5)
         assert not left_on_nodes(world) and not user.call(lambda run: run.status()).unsaved
+
+
+@pytest.mark.parametrize("trouble", ["slow", "failing"])
+def test_an_ended_run_is_not_called_saved_while_a_final_map_is_only_on_its_nodes(monkeypatch, trouble):
+    """`livesteer run` stops the roles, and removes the nodes' folders, as soon as the status lists nothing unsaved."""
+    store_finals, troubles = Tracks.store_finals, [trouble]
+
+    async def troubled(self, deadline):
+        if troubles == ["failing"] and troubles.pop():
+            await asyncio.sleep(3)
+            raise Unavailable("a node has not said which forgotten tracks it holds")
+        await store_finals(self, deadline)
+        if troubles and troubles.pop():
+            await asyncio.sleep(3)
+
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["peak", "low"])
+        world.run(1)
+        monkeypatch.setattr(Tracks, "store_finals", troubled)
+        user.call(lambda run: define(run, ["wet"]))
+        world.run(0.5)
+        for name in ("peak", "low"):
+            user.call(lambda run, name=name: run.forget(name))
+        world.job.end()
+        world.until(lambda: world.job.ended and not world.roles["gateway0"].unsaved(), "the maps were not saved")
+        leave_only_gateways(world)
+        check(read(user, "peak"))
+
+
+def test_a_final_map_outlasts_the_end_of_its_ranks_while_their_agent_is_stopped(monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["peak", "low"])
+        world.processes["agent1"].create_task(world.roles["agent1"].close())
+        world.run(1)
+        world.kill("agent1")
+        for name in ("peak", "low"):
+            user.call(lambda run, name=name: run.forget(name))
+        world.run(1)
+        world.job.end()
+        world.until(lambda: world.job.ended, "no end", 60)
+        world.start("agent1")
+        world.run(5)
+        check(read(user, "peak"))
 
 
 def test_a_node_keeps_only_so_many_final_maps_that_nobody_stores(monkeypatch):

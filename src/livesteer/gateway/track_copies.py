@@ -71,11 +71,14 @@ class TrackCopies:
         run_state = self._run_state
         general = "the ranks ended without close()" if run_state.dead else ""
         general = general or ("" if run_state.is_whole else "not every rank is heard")
-        return {f"the track {it.name!r}": general or self._trouble for it in self._left()} | {
+        unsaved = {f"the track {it.name!r}": general or self._trouble for it in self._left()} | {
             f"the track {order.name!r}": general or self._troubles.get(key, "")
             for key, order in self._kept().items()
             if self._due_at.get(key) != math.inf
         }
+        if not unsaved and self._kept() and run_state.is_whole and self._searched != self._situation:
+            return {"the forgotten tracks": self._trouble}  # The nodes have yet to say whether they hold any.
+        return unsaved
 
     def _left(self) -> list[Order]:
         return [it.order for it in self._store.offered if it.attempt == self._run_state.attempt]
@@ -104,7 +107,7 @@ class TrackCopies:
                 await self._tracks.store_finals(self._clock() + _FETCH_S)
                 if self._run_state.is_whole and self._left():  # That rank may only be late.
                     raise Unavailable("a rank has not left its share")
-                self._searched = situation
+                self._searched, self._trouble = situation, ""
             except SteeringError as error:
                 self._trouble = str(error)
                 await asyncio.sleep(_FINAL_RETRY_S)

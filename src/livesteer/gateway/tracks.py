@@ -163,7 +163,10 @@ class Tracks:
         with contextlib.suppress(SteeringError):  # The stored maps can be read all the same.
             await self.store_finals(deadline)
         if any([it.name == name and index in (None, it.index) for it in await self._store.waiting()]):
-            raise Unavailable(f"the final map of the track {which} is not stored yet; the status says why")
+            raise Unavailable(
+                f"the final map of the track {which} is not stored yet; a gateway needs room for it, and a share from "
+                "every node that had one"
+            )
         if self._store.is_catching_up:
             return await self._from_store(asked, Unavailable(f"the run is catching up, and has no track {which} yet"))
         return await self._from_store(asked, BadRequest(f"there is no track {which}; the run has {names}"))

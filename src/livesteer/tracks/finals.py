@@ -14,6 +14,7 @@ from typing import Any
 from msgspec import Struct, convert
 from msgspec.structs import replace
 
+from livesteer.frames.folder import FINAL_PREFIX
 from livesteer.model import bits
 from livesteer.model.orders import Order
 from livesteer.model.view import View
@@ -57,7 +58,7 @@ def offers_in(folder: Path) -> list[Offer]:
 def files_in(folder: Path) -> dict[tuple[int, int], dict[int, Path]]:
     """By attempt and track, and then by rank."""
     files: dict[tuple[int, int], dict[int, Path]] = {}
-    for path in folder.glob("final-*"):
+    for path in folder.glob(f"{FINAL_PREFIX}*"):
         attempt, rank, track = map(int, path.name.split("-")[1:])
         files.setdefault((attempt, track), {})[rank] = path
     return files

@@ -74,7 +74,7 @@ class Sheet(Struct, eq=False):
             lacking.append(api.Gap(None, [], reason, is_asked_for=not self.order.problem))
         if self.lacks:
             problems.append(f"it lacks the confirmed command {self.lacks}")
-            lacking.append(api.Gap(None, [], problems[-1], is_asked_for=True))
+            lacking.append(api.Gap(None, [], f"the confirmed command {self.lacks}", is_asked_for=True))
         result |= {
             "extent": [left, bottom, right, top],
             "shape": [rows, columns],

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from livesteer.frames.folder import FINAL_PREFIX
 from livesteer.frames.room import FOR_REQUESTS, room_for
 from livesteer.model import bits
 from livesteer.model.entries import TRACK
@@ -65,7 +66,7 @@ _decode_head = codec.decoder(tuple[Account, bytes]).decode
 
 def path_of(folder: Path, attempt: int, rank: int, track: int, reader: int) -> Path:
     return folder / (
-        f"final-{attempt}-{rank}-{track}" if reader == FINAL else f"track-{attempt}-{rank}-{track}-{reader}"
+        f"{FINAL_PREFIX}{attempt}-{rank}-{track}" if reader == FINAL else f"track-{attempt}-{rank}-{track}-{reader}"
     )
 
 
