@@ -150,6 +150,16 @@ def test_rows_that_were_shown_are_read_by_their_attempt_and_fill_no_gap_of_a_res
             read(user, attempt=3)
 
 
+@pytest.mark.parametrize("option", ["attempt", "order"])
+def test_an_attempt_or_order_below_one_is_refused_as_a_bad_request(option):
+    """A gateway hangs up on such a message, so the client used to try again until its timeout."""
+    with World(POND) as world:
+        do(user := start(world), "record", "quay", *DEPTH)
+        for number in (0, -1):
+            with pytest.raises(BadRequest, match=f"{option} counts from 1"):
+                read(user, **{option: number})
+
+
 class Uneven(Pond):
     """It publishes at gaps of 3 and 4 steps, and saves at every tenth step."""
 

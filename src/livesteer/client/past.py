@@ -158,6 +158,8 @@ def _numbers(kind: type, **given: Any) -> dict[str, Any]:
         is_number = isinstance(it, Real) and not isinstance(it, bool | np.timedelta64)
         if not (is_number and (abs(it) < 1e308 if kind is Real else abs(it) < 2**62 and it == int(it))):
             raise BadRequest(f"{name} must be a {'finite' if kind is Real else 'whole'} number, not {brief(it)}")
+        if name in ("order", "attempt") and it < 1:
+            raise BadRequest(f"{name} counts from 1, so it can't be {brief(it)}")
     return {name: float(it) if kind is Real else int(it) for name, it in given.items()}
 
 
