@@ -42,12 +42,16 @@ A log of formats 1 to 5 has no table, but its mark says where it was last writte
 | Release f1502234, with no `adopt` | 20 of 24: 8 forks, 3 stale backups, and 9 moves with an older log, which count those that were given `--gone` |
 | The first build of this rule | 2 of 24. After the first fix below, 18 of 150 |
 | With the next two fixes | 11 of 150 |
-| With all four | 0 of 200 |
+| With the fourth | 0 of 200, and 4 of 450 |
+| With the fifth | 2 of 450 |
 
 1. A home that had been handed to a host was copied there, and then renamed. Both files went on. A renamed home now needs `adopt`.
 2. `replace` and `init --resume` moved a gateway out of a folder that no gateway had used, so its successor began an empty log. They now ask for `adopt`.
 3. A second `init --resume` to the same host passed, though the gateway had run there in a copy. It now asks too.
 4. A copy from before the first start began the run again, once the first folder had been renamed. On the machine where `init` ran, such a copy now needs `adopt`.
+5. A machine's own stale copy lay at the home's path, and named the folder that asked as the home. Such a file can now show only that the asker is behind. My first fix ignored the file, and two other seeds then forked, since it was a home that `tar` had put back.
+
+The suite plays seeds 0 to 23. Seeds 280 and 447 still fork. In each, a handed-on log has two copies that its new host can see, and the home has been renamed. That is the third limit below. Asking for `adopt` after every handover would end it, but would stop the runbook's replacement with an unshared folder until a person came.
 
 I had guessed that the log's own table would be enough. It isn't, since the most usual copy is made before any log exists. So `cluster.json` names the folder that `init` wrote, and that is the home until a gateway starts.
 
@@ -55,7 +59,7 @@ I had guessed that the log's own table would be enough. It isn't, since the most
 
 A gateway reads its log once more as it starts. That took 0.8 ms for a closed log. A log that was in use is copied first, which took 6 ms for a small one and 150 ms for one of 92 MiB. These are medians of five, on a busy machine. An ack costs nothing more.
 
-The source grew by about 315 lines, where I had hoped to delete 250. The stations' word and the search for an original went. These stayed, because each guards something that a lone log's home doesn't cover:
+The source grew by about 330 lines, where I had hoped to delete 250. The stations' word and the search for an original went. These stayed, because each guards something that a lone log's home doesn't cover:
 
 - The inodes in marks, for the members' disks and records of a run on etcd.
 - The birth times of tokens' files, which keep a folder that was put back from reviving a revoked token.

@@ -163,6 +163,15 @@ def test_another_machines_copy_at_the_same_path_is_not_the_home(site, used, monk
     assert ADOPT in tool(site, "backup", site.home / "backup", code=2) and ADOPT in refusal(used)
 
 
+def test_another_machines_copy_at_the_homes_path_does_not_hand_the_log_back(site, used, monkeypatch):
+    stale = shutil.copytree(used, site.home / "stale")
+    ack(local := shutil.copytree(used, site.home / "local"), 1)
+    local.rename(site.home / "on the gateway's machine")
+    stale.rename(local)
+    on_machine(monkeypatch, "node")
+    assert ADOPT in refusal(used)
+
+
 def test_a_folder_with_two_paths_needs_one_adopt(site, used, monkeypatch):
     """As when a container mounts it elsewhere, and has another host name each time."""
     site.folder = inside = used.rename(site.home / "mounted")

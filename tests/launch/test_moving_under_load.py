@@ -1,5 +1,6 @@
 """A planned move, while a client goes on sending."""
 
+import asyncio
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from livesteer.launch import restore as remains
 from livesteer.launch.folder import write_cluster
+from livesteer.log import export_run
 from livesteer.log.restoring import seed_path
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import Layout, load_cluster
@@ -206,6 +208,24 @@ def test_a_backup_fails_in_a_copy_of_the_folder_that_no_gateway_has_used(site):
     (site.home / "run").rename(site.home / "far away")
     site.folder = site.home / "elsewhere"
     assert "may have gone on" in lose(site, site.home / "backup")
+
+
+@pytest.mark.parametrize("kind", ["failed backup", "backup of the copy as it is", "export"])
+@pytest.mark.parametrize("has_applied", [False, True])
+def test_a_stale_copys_file_is_restored_beside_its_original_with_no_silent_loss(site, kind, has_applied):
+    tool(site, "init")
+    ack(site.folder, 1)
+    copy, file = shutil.copytree(site.folder, site.home / "copy"), site.home / "file"
+    ack(site.folder, 1, has_applied)
+    site.folder = copy
+    if kind == "export":
+        asyncio.run(export_run(copy, file))
+    else:
+        tool(site, "backup", file, *["--data", copy / "runs"] * ("as it is" in kind), code=2 * ("failed" in kind))
+    site.folder = site.home / "elsewhere"
+    said, was_refused = restore(site, file)
+    assert was_refused == has_applied == ("lacks commands 2 to 2" in said)
+    assert ack(site.folder, 1) == [3 - has_applied]
 
 
 def test_a_copy_that_is_behind_is_still_an_archive(site):

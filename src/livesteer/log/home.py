@@ -18,6 +18,7 @@ import socket
 import sqlite3
 from contextlib import aclosing, suppress
 from enum import Enum, auto
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -152,6 +153,8 @@ def find(log: Path, folder: Path, cluster: Cluster) -> Found:
             break
         way.append(other)
         state = Is.HOME if other.home else Is.LEVEL
+    if any(it.stored and not (by.home and by.home.data.is_at(it.path.parent)) for by, it in pairwise(way)):
+        state = Is.UNKNOWN  # This machine's own folder at the home's path can show that a copy is behind, and no more.
     found = Found(state, way)
     if any(not _holds(own, it) for it in way[1:]) or _has_newer_layout(found, cluster):
         return found._replace(state=Is.BEHIND)
