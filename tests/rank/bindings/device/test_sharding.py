@@ -61,3 +61,5 @@ if __name__ == "__main__":
         with jax.set_mesh(mesh):
             write_in_every_way(jax, sharding)
     write_in_every_way(jax, jax.sharding.SingleDeviceSharding(jax.devices()[2]))
+    for offloaded in (sharding, jax.sharding.SingleDeviceSharding(jax.devices()[2])):
+        write_in_every_way(jax, offloaded.with_memory_kind("pinned_host"))

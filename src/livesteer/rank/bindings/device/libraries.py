@@ -198,12 +198,13 @@ class Jax(Library):
         return values
 
     def put(self, array: Any, places: np.ndarray, values: np.ndarray) -> Any:
-        shards = [
-            self._put(shard, *[self.padded(it, self._PLACES_MIN) for it in (own, values[chosen])])
-            if len(own)
-            else shard
-            for shard, chosen, own in self._by_shard(array, places)
-        ]
+        shards = []
+        for shard, chosen, own in self._by_shard(array, places):
+            new = shard
+            if len(own):
+                new = self._put(shard, *[self.padded(it, self._PLACES_MIN) for it in (own, values[chosen])])
+            # A result is in the device's memory, even if the shard was offloaded to the host's.
+            shards.append(new if new.sharding == shard.sharding else self._jax.device_put(new, shard.sharding))
         if isinstance(array.sharding, self._jax.sharding.SingleDeviceSharding):
             return shards[0]
         return self._jax.make_array_from_single_device_arrays(array.shape, array.sharding, shards)
