@@ -10,13 +10,13 @@ import socket
 import tempfile
 import weakref
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from copy import copy
 from functools import partial
 from itertools import chain, islice, takewhile
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, NamedTuple
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -314,11 +314,11 @@ def _place(comm: Communicator, cluster: Cluster, host: str) -> str:
 
 
 def _check_releases(comm: Communicator) -> None:
-    """This is the first collective in every release, since the later ones may differ between releases."""
-    first = from_first(comm, codec.encode(OURS))
-    theirs = Release()
-    with suppress(*codec.DECODE_ERRORS):
-        theirs = codec.decoder(Release).decode(first[1] if first else b"")
+    """These are the first collectives in every release, since the later ones may differ between releases."""
+    comm.minimum(least := np.array([comm.size + 1.0]))
+    if least[0] <= comm.size:  # Releases that did not name themselves began with such a minimum too, of at most that.
+        raise UsageError(refusal("another rank", Release(), f"rank {comm.rank}"))
+    theirs = codec.decoder(Release).decode(comm.broadcast(codec.encode(OURS) if comm.rank == 0 else None, 0))
     _refuse_together(comm, refusal("rank 0", theirs, f"rank {comm.rank}"))
 
 
