@@ -1,5 +1,6 @@
 """Copies in shared memory stay within the job's memory limit. The limits are made up, and count real pages."""
 
+import errno
 import os
 import random
 import sys
@@ -124,6 +125,22 @@ def test_uploads_and_snapshots_of_tracks_are_refused_before_they_take_a_page(job
     assert not held_bytes(job.folder)
 
 
+def test_a_small_request_is_met_beside_a_solvers_own_shared_arrays(job):
+    """They are in the node's folder, and take the job to within 2% of its limit."""
+    (job.folder / "rank-1-0").write_bytes(bytes(8 * MIB))
+    job.used = job.left() - 4 * MIB
+    with room.room_for(job.folder, MIB, room.FOR_REQUESTS):
+        pass
+
+
+def test_a_rank_that_cannot_read_its_limits_goes_on(job, tmp_path, monkeypatch):
+    scene = Scene(tmp_path, cells=512)
+    assert all(private(scene) for _ in range(4))
+    monkeypatch.setattr(room, "limits", MagicMock(side_effect=OSError(errno.EMFILE, "Too many open files")))
+    scene.writer.pool.give_way()
+    assert room.limits.called and (field(private(scene), "level") == scene.step).all()
+
+
 async def test_the_ranks_lack_of_room_does_not_hide_that_commands_wait_for_it(job, tmp_path):
     scene = Scene(tmp_path, cells=512)
     job.used = job.left()
@@ -160,3 +177,19 @@ def test_a_run_near_its_limit_is_still_steered(start_cluster, tmp_path, monkeypa
         use(175)
         wait_until(lambda: held_bytes(folder) < 16 * MIB, 60.0)
         assert (reply := run["sea"].max("h")).value == 2 and not reply.missing
+
+
+def test_frames_give_way_at_once_to_a_tracks_map(start_cluster, tmp_path, monkeypatch):
+    """The ranks write a final map only once, so it can't wait for their next look at the limit."""
+    (tmp_path / "used").write_text("0")
+    monkeypatch.setenv("PYTHONPATH", str(ROOT))
+    command = [sys.executable, ROOT / "tests/solvers/limited.py", tmp_path]
+    cluster = start_cluster(nodes=1, ranks=1, mpi=True, command=command, settings={"budget": 0.5})
+    folder = cluster.cluster.node_dir(cluster.cluster.nodes[0])
+    with cluster.connect(timeout=60) as run:
+        run["sea"].track("peak", "h", how="max", shape=(768, 1024)).wait()
+        wait_until(lambda: run["sea"].gather("h") and held_bytes(folder) > 16 * MIB, 60.0)
+        # Writing the map takes 24 MiB. Frames may stay with 20 MiB left, and they hold more than it lacks.
+        (tmp_path / "draft").write_text(str((LIMIT - MARGIN - held_bytes(folder)) // MIB))
+        (tmp_path / "draft").replace(tmp_path / "used")
+        assert (run["sea"].tracked("peak").value == 0).all()

@@ -43,3 +43,14 @@ def test_with_no_groups_the_machine_is_the_limit(tmp_path):
 def test_a_rank_loads_no_networking_unless_it_talks_to_the_log():
     code = "import sys, livesteer.rank.steering; assert not {'asyncio', 'ssl'} & set(sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.parametrize("cache", ["active_file", "inactive_file", "slab_reclaimable"])
+def test_a_group_that_is_full_of_cache_has_room(tmp_path, cache):
+    """The kernel also frees what it has cached of inodes and folders, which a job with many files fills it with."""
+    (tmp_path / "proc/self").mkdir(parents=True)
+    (tmp_path / "proc/self/cgroup").write_text("0::/\n")
+    (folder := tmp_path / "sys/fs/cgroup").mkdir(parents=True)
+    for name, text in (("max", 9000), ("current", 9000), ("stat", f"anon 1000\nshmem 500\n{cache} 7500")):
+        (folder / f"memory.{name}").write_text(f"{text}\n")
+    assert available_bytes(tmp_path) == 7500

@@ -210,16 +210,17 @@ class Pool(Lender):
             )
             self._trimmed, self._trimmed_at = self.kept.newest, now
 
-    def give_way(self) -> None:
+    def give_way(self, at_once: bool = False) -> None:
         """Now and then, see whether the job needs the memory that frames hold. If so, they lose all but the pinned."""
-        if (now := monotonic()) < self._watch_at:
+        if (now := monotonic()) < self._watch_at and not at_once:
             return
         self._watch_at = now + _WATCH_S
         free = [it for some in (*self._free.values(), *self._reserves.values()) for it in some]
         large = [it for it in free if self._control.pages[it.slot] > room.SMALL_BYTES and not self._is_pinned(it.slot)]
-        if large and room.is_short(self._folder, room.FOR_KEEPING):
-            self.withdraw(*large)
-            self._give_up(large)
+        with suppress(OSError):  # The solver may have used all its descriptors, and that must not end it.
+            if large and room.is_short(self._folder, room.FOR_KEEPING):
+                self.withdraw(*large)
+                self._give_up(large)
 
     def _is_pinned(self, slot: int) -> bool:
         return bool(until := self._pins[slot]) and until > monotonic()

@@ -2,6 +2,7 @@
 
 The kernel charges those pages to the job. At the limit it kills a process, usually a rank, and gives no error.
 So copies leave a margin free: a tenth of the limit, or four times the size of the node's folder if that is less.
+An upload or a snapshot leaves only a quarter of that tenth, or its own size if that is less.
 
 All of a node's ranks allocate at the same boundary, and none may wait for a lock. So each first leaves a claim, an
 empty file of the size that it wants, and then counts all the claims. Whoever looks last sees the others'.
@@ -39,6 +40,10 @@ def is_short(folder: Path, share: float, claimed: int = 0) -> bool:
                 status = entry.stat(follow_symlinks=False)
                 held += 512 * status.st_blocks
                 claimed += status.st_size if entry.name.startswith("claim-") and status.st_mtime > since else 0
+    if (
+        share == FOR_REQUESTS
+    ):  # The solver's own arrays may make the folder large, and must not hold a request up.
+        held = 0
     # The limits are read last, so they include the pages of any claim that had gone by then.
     return any([left - claimed < share * min(limit / 10, 4 * (held + claimed)) for left, limit in limits()])
 

@@ -23,7 +23,7 @@ def available_bytes(root: Path = Path("/")) -> int:
 
 
 def limits(root: Path = Path("/")) -> Iterator[tuple[int, int]]:
-    """How many bytes each of those has left, and has in all. The cache of files counts as left."""
+    """How many bytes each of those has left, and has in all. The caches of files and inodes count as left."""
     machine = psutil.virtual_memory()
     yield machine.available, machine.total
     with suppress(OSError):
@@ -39,7 +39,7 @@ def limits(root: Path = Path("/")) -> Iterator[tuple[int, int]]:
 def _limit(group: Path, limit: str, used: str, prefix: str) -> tuple[int, int]:
     most = int((group / limit).read_text())
     figures = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
-    cache = sum([int(figures.get(f"{prefix}{it}_file", 0)) for it in ("active", "inactive")])
+    cache = sum([int(figures.get(prefix + it, 0)) for it in ("active_file", "inactive_file", "slab_reclaimable")])
     return most - int((group / used).read_text()) + cache, most
 
 

@@ -11,15 +11,17 @@ from time import monotonic
 from livesteer._native import arrive
 from livesteer.frames import standing
 from livesteer.frames.board import CATALOGUE, LISTENER, PLACES, STANDING, STANDING_UNTIL, Board
+from livesteer.frames.folder import other_release
 from livesteer.frames.late_bell import LateBell
 from livesteer.frames.outbox import PLACE, Outbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
+from livesteer.model.release import refusal
 from livesteer.rank.standing import StandingQuestions
 from livesteer.wire import codec
 
 _UNSEEN_S = 10.0
-_UNSEEN = "no agent has found rank 0, so the run is not steered. Start one, and let it share %s with the ranks"
+_SHARE = "Start one, and let it share %s with the ranks"
 logger = logging.getLogger(__name__)
 
 
@@ -50,14 +52,19 @@ class Node:
     def attempt(self) -> int:
         return self._attempt
 
+    def give_way(self, at_once: bool = False) -> None:
+        with self._writer.pool:
+            self._writer.pool.give_way(at_once)
+
     def follow_agent(self) -> bool:
         """Call it a few times a second. True if the rank has moved to other files."""
         board = self.board
-        with self._writer.pool:
-            self._writer.pool.give_way()
+        self.give_way()
         if self._rank == 0 and not self.ints[PLACES] and monotonic() > self._warn_at:
             self._warn_at = inf
-            logger.warning(_UNSEEN, self._folder.path.parent)
+            theirs = other_release(self.folder, "agent")
+            cure = refusal("Its agent", theirs, "the solver") if theirs else _SHARE % self.folder.parent
+            logger.warning("no agent has found rank 0, so the run is not steered. %s", cure)
         self._writer.follow_agent(self._move)
         return self.board is not board
 

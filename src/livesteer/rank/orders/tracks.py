@@ -19,6 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.budget.laps import Laps
+from livesteer.frames.room import NoRoom
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
 from livesteer.model.orders import Orders
@@ -114,7 +115,7 @@ class Tracks(Duty):
         path = snapshot.path_of(self._node.folder, self._node.attempt, self.comm.rank, index, reader)
         self._files.setdefault(index, set()).add(path)
         try:
-            snapshot.write(path, track.account, track.tiles)
+            _write(self._node, path, track)
         except OSError as error:
             raise BadRequest(f"rank {self.comm.rank} can't copy the track to shared memory: {error.strerror}") from None
         return track.account.step
@@ -126,9 +127,7 @@ class Tracks(Duty):
         order = track.order if track.order.ended_step else replace(track.order, ended_step=track.account.step + 1)
         path = snapshot.path_of(node.folder, node.attempt, self.comm.rank, order.index, snapshot.FINAL)
         try:
-            snapshot.write(
-                path, track.account, track.tiles, codec.encode(finals.Offer(node.attempt, order, self.comm.size))
-            )
+            _write(node, path, track, codec.encode(finals.Offer(node.attempt, order, self.comm.size)))
             finals.make_room(node.folder)
         except OSError as error:
             logger.warning(
@@ -140,8 +139,10 @@ class Tracks(Duty):
 
     def rest(self) -> None:
         for index in self._kept:
-            with contextlib.suppress(BadRequest):  # A reply will name this rank as missing.
+            try:
                 self.leave_snapshot(index, snapshot.AT_REST)
+            except BadRequest as error:  # A reply will name this rank as missing, but not the cause.
+                logger.warning("%s", error)
 
     def stand(self, mark: Mark, pieces_of: PiecesOf) -> None:
         """The snapshots have the paused step as queries see it. The tracks take it only once it is published."""
@@ -200,3 +201,12 @@ class Tracks(Duty):
         for track, numbers, due in zip(self._live, strays, is_so_anywhere(self.comm, crowded), strict=True):
             if due:
                 track.send_home(self.comm, numbers)
+
+
+def _write(node: Node, path: Path, track: Track, label: bytes = b"") -> None:
+    """A final map has no later chance, so near the memory limit the rank gives up its frames for it at once."""
+    try:
+        snapshot.write(path, track.account, track.tiles, label)
+    except NoRoom:
+        node.give_way(at_once=True)
+        snapshot.write(path, track.account, track.tiles, label)
