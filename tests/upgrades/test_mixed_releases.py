@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 import livesteer
+from livesteer.model.cluster import load_cluster
 from livesteer.model.release import VERSION
 from tests.ports import free_ports
 from tests.support import ROOT
@@ -98,3 +100,27 @@ def test_a_solver_names_an_old_agent_that_started_after_it(site, old):
     until(lambda: list(site.shm.glob("*/rank-*")), "the solver")
     start_roles(site, old, *ROLES)
     until(lambda: names_both(site.output("solver")), "the solver to name both versions", 40)
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
+def test_an_old_member_of_the_log_is_named_until_it_is_upgraded(tmp_path, old):
+    """It takes part for a minute, and then takes this release's records for damage."""
+
+    def start(index: int, env: dict[str, str] | None = None) -> subprocess.Popen[bytes]:
+        return site.start(f"log{index}", "livesteer", "log", "--dir", site.folder, "--index", index, env=env)
+
+    def named() -> list[str]:
+        return [it for it in run.status().needs_person if names_both(it)]
+
+    with deployment(tmp_path) as site:
+        options = ("--port", free_ports(PORTS), "--shm-dir", site.shm, "--gateway-hosts", ",".join(["127.0.0.1"] * 3))
+        site.must("livesteer", "init", "--dir", site.folder, *options, env=old)
+        members = [start(0), start(1, old), start(2)]
+        site.role("gateway", "--index", 0)
+        until(lambda: all("is a voter" in site.output(f"log{it}") for it in range(3)), "the members to vote")
+        with livesteer.connect(site.folder, timeout=30) as run:
+            (reason,) = until(named, "the status to name the member", 30)
+            assert load_cluster(site.folder).log.endpoints[1] in reason
+            site.end(members[1])
+            start(1)
+            until(lambda: not named(), "the status to clear")

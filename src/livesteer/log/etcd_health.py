@@ -1,5 +1,6 @@
-"""How each member of an etcd is: gone, at its quota, or on a slow disk. The run's own leader is moved off such a disk.
+"""How each member of an etcd is: gone, at its quota, kept by another release, or on a slow disk.
 
+The run's own leader is moved off such a disk.
 A commit waits for the leader's disk, and for most of all disks. A follower's slow disk delays only its own answers.
 """
 
@@ -18,6 +19,7 @@ from msgspec import Struct
 from livesteer.log.etcd_client import Etcd
 from livesteer.log.store import SLOW_SYNC_S
 from livesteer.model.errors import SteeringError, UsageError
+from livesteer.model.release import OURS, Release, refusal
 
 PROBE_S, PROBE_ABSENT_S = 2.0, 0.25
 ABSENT_S = 5.0  # longer than a member takes to restart
@@ -43,6 +45,7 @@ class _Member:
     def __init__(self) -> None:
         self.status = _Status()
         self.absence = ""  # why it doesn't answer
+        self.release = OURS  # of the `livesteer log` that keeps it, when it last answered
         self._totals = (0.0, 0.0)  # of seconds and syncs, at the last reading
         self.means_s: deque[float] = deque(maxlen=2)
 
@@ -74,6 +77,8 @@ class Health:
             for url, it in zip(self._etcd.endpoints, self._members, strict=True)
             if it.absence
         ]
+        for url, it in zip(self._etcd.endpoints, self._members, strict=True):
+            found += filter(None, [refusal(f"`livesteer log` at {url}", it.release, "this gateway")])
         if any("NOSPACE" in error for it in self._members for error in it.status.errors):
             found.append("the command log's etcd is at its quota, and takes no commands until it is given room")
         return found
@@ -101,6 +106,8 @@ class Health:
                 continue
             heard, failures, member.absence = now(), 0, ""
             await self._read_syncs(url, member)
+            if self._etcd.is_own:
+                await self._read_release(url, member)
             if member.leads:
                 await self._avoid_slow_disks(index)
 
@@ -111,6 +118,15 @@ class Health:
         except UsageError:  # it is there, and tells only its administrator
             return _Status()
         return msgspec.json.decode(answer, type=_Status)
+
+    async def _read_release(self, url: str, member: _Member) -> None:
+        """An older keeper would soon take our records for damage. Each puts its release in its member's name."""
+        with suppress(SteeringError, TimeoutError, msgspec.DecodeError):
+            listed = await asyncio.wait_for(self._etcd.call_one(url, "cluster/member/list", b"{}"), PROBE_S)
+            for it in msgspec.json.decode(listed).get("members", ()):
+                if it["ID"] == member.status.header.member_id and it.get("name"):
+                    _, *words = it["name"].split("_")
+                    member.release = Release(int(words[0]), words[1]) if words else Release()
 
     async def _read_syncs(self, url: str, member: _Member) -> None:
         request = self._etcd.session.get(f"{url}/metrics", headers={"Accept-Encoding": "identity"})

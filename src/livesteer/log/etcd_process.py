@@ -22,6 +22,7 @@ from urllib.parse import urlsplit
 from livesteer.log import certificates, wal
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable, UsageError
+from livesteer.model.release import PROTOCOL, VERSION
 from livesteer.wire.secure import host_to_bind
 
 OLDEST = (3, 4, 14)
@@ -115,6 +116,7 @@ _LIBC = ctypes.CDLL(None)
 class EtcdProcess:
     def __init__(self, cluster: Cluster, index: int, home: Path, listen: str | None) -> None:
         self._cluster, self._index, self._home, self._listen = cluster, index, home, listen
+        self.name = f"member{index}_{PROTOCOL}_{VERSION}"  # etcd lists it, and gateways read the release there.
         self._program = require_etcd()
         self._process: subprocess.Popen[bytes] | None = None
         self._output: deque[str] = deque(maxlen=3)
@@ -183,12 +185,12 @@ class EtcdProcess:
             **{side + name: self._home / file for side in ("", "peer-") for name, file in files.items()},
             # A peer's certificate admits it, from whichever of its addresses it connects.
             "experimental-" * (_version(self._program) < (3, 6)) + "peer-skip-client-san-verification": "true",
-            "name": f"member{self._index}",
+            "name": self.name,
             "listen-client-urls": _listen_url(client, self._listen),
             "advertise-client-urls": client,
             "listen-peer-urls": _listen_url(peer, self._listen),
             "initial-advertise-peer-urls": peer,
-            "initial-cluster": f"member{self._index}={peer}",
+            "initial-cluster": f"{self.name}={peer}",
             "initial-cluster-token": self._cluster.log_id,
             **options,
         }

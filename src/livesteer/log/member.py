@@ -378,7 +378,7 @@ class Member:
         self._say("joins with an empty disk")
         me = next(member.id for member in members if self._peer in member.peers)
         self._learner = (me,)
-        names = [f"member{self._index}" if it.id == me else it.id for it in members]
+        names = [self._etcd.name if it.id == me else it.id for it in members]
         listed = ",".join(f"{name}={member.peers[0]}" for name, member in zip(names, members, strict=True))
         options = {"initial-cluster-state": "existing", "initial-cluster": listed}
         async with AsyncExitStack() as life:
