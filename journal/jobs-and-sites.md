@@ -56,3 +56,13 @@ Passing the folder's descriptor into the container might steer it anyway, but wo
 
 In 3.6, only `IsLocalMemberLearner` panics for a member that is not yet in its own list. Its callers test for that first, or are served only once the member is ready.
 The new id also covers a removal that lies in the file before the newest, which the blanking missed.
+
+## What a tester found
+
+A model that had not written these changes ran them on real processes. [The memory limit](memory-limit.md#what-a-tester-found) has its own finds.
+
+- A compiled solver built with conda-forge's Python 3.13 ran under 10 of 13 stray settings, among them `PYTHONHOME` and Python 3.11's packages or library on `PYTHONPATH`.
+  `PYTHONPLATLIBDIR`, `PYTHONEXECUTABLE` and a false `PYTHONIOENCODING` still stop it at `attach`, with a message that blames a missing environment.
+- With a private `/dev/shm` on one node of three, replies named the cause, and a command applied (2 of 2 runs).
+- With one on every node and three gateways, only rank 0 warned. The gateway that the client chose listed no problem, which is the limit described above.
+- A solver that took 18 s to set up after `attach` got no false warning (2 of 2 runs).

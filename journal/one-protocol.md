@@ -16,7 +16,8 @@ Two parts work together only if they have one protocol number, and each names it
 | Rank 0, a tool or a gateway, and a gateway | `Denied`, which an old rank raises with its text | They greet with `Call`, which an old gateway can't decode. It hangs up before it reads the request |
 | Python client and gateway | `Unauthorized`, on which every release gives up at once | The client checks the release in `Session` |
 | Ranks and their agent | The node's folder in shared memory has the protocol in its name, so they never meet. Each looks for the other's live folder, in order to name it | The same |
-| Ranks of one job | The first collective of `attach` compares releases | It has the shape of the old first collective, so the new ranks read it and raise. The old ones may hang until the launcher ends the job |
+| Ranks of one job | The first collective of `attach` compares releases | It is a minimum, as the old first collective was, to which new ranks give more than any old one did. The new ranks raise, and the old ones may hang until the launcher ends the job |
+| A gateway and the keeper of a log's member | It doesn't refuse. The member's name in etcd holds the keeper's release, and the status lists another protocol as a problem | It isn't |
 
 HTTP and WebSocket clients are not checked, since their JSON is a documented interface.
 
@@ -44,3 +45,27 @@ It can't see a change of meaning with no change of shape, or a layout that only 
 ## What is left
 
 An old release that reads a new folder fails on a field of `cluster.json` that it doesn't know, and names no version. A new tool that calls an old gateway can only say that it hung up, as those releases do.
+
+## What a tester found
+
+A model that had not written the change mixed real processes of f1502234 with this release, on three nodes with one gateway or three.
+
+| Find | Kind, and what it takes | Cause | From this change? | Now |
+|---|---|---|---|---|
+| A job of two releases hung, and printed nothing | A hang. Rank 0 is new and another is old: 6 of 6 jobs. With an old rank 0 and no run's folder, 2 of 2 hung on a false error | The check read only the lowest rank that had data, and new ranks always had some | Yes | The first minimum shows an old rank anywhere |
+| Old `livesteer log` processes served new gateways, while the status showed one version and no problem | Commands stop. The operator restarts every role but those. After 60 s the members' audit took format 6 for damage. With three old members the log lost its quorum. With one, it started over again and again, and the status never showed it | A running member's port is etcd's own, so nothing named the keeper's release | No, but the new format brought it out | The status names the member and both versions within seconds |
+| Rank 0 blamed `/dev/shm` when an old agent had started after it | A wrong cure. Roles start in any order | Only `attach` looked for an old agent | Yes | The warning names both versions |
+
+For the log's members, a key in etcd would outlive the keeper that wrote it, and would add a write to each start. etcd publishes a member's name anew at each start.
+
+These held:
+
+- Three upgrades under a running solver (gateways first with one and with three, and agents first) gave no wrong sum. All 7 acked commands kept their steps through the resume.
+- The manual's upgrade kept a track, a record and a parameter whole.
+- `ready`, `status`, `query`, `command`, `budget`, `history` and `token revoke` named both versions, in both directions. `init --resume` saw a live gateway of the other release.
+
+These are still open:
+
+- One new gateway among old ones shares their log. A change of the budget through it writes format 6, after which the old gateways and members stop taking commands, and say to upgrade. The old solver runs on, unsteered.
+- A query through a gateway whose stations are all refused only times out. The status names the cause.
+- `ready` passes while one of three gateways is old.
