@@ -40,9 +40,7 @@ def is_short(folder: Path, share: float, claimed: int = 0) -> bool:
                 status = entry.stat(follow_symlinks=False)
                 held += 512 * status.st_blocks
                 claimed += status.st_size if entry.name.startswith("claim-") and status.st_mtime > since else 0
-    if (
-        share == FOR_REQUESTS
-    ):  # The solver's own arrays may make the folder large, and must not hold a request up.
+    if share == FOR_REQUESTS:  # The solver's own arrays may make the folder large, and must not hold a request up.
         held = 0
     # The limits are read last, so they include the pages of any claim that had gone by then.
     return any([left - claimed < share * min(limit / 10, 4 * (held + claimed)) for left, limit in limits()])
