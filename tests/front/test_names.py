@@ -118,6 +118,26 @@ def test_a_repeat_that_names_no_run_does_not_apply_in_the_next(tmp_path):
     assert logged == [1, 0] and answers == [(200, False), (400, True)]
 
 
+def test_a_token_needs_no_header_in_its_first_run_and_needs_one_in_every_other(tmp_path):
+    """The folder goes back to its first run, after a second in which a command was sent."""
+
+    def statuses(*users):
+        sent = [post(cluster.urls[0], it, "breach/commands/set?inflow=7&timeout=100", new_key()) for it in users]
+        with closing(sent[0]), closing(sent[1]), closing(sent[2]):
+            return [it.getresponse().status for it in sent]
+
+    ann = tokens.issue(tmp_path, "ann", True)
+    with LocalCluster(tmp_path, nodes=1, ranks=1) as cluster:
+        first, ben = cluster.cluster.run_id, tokens.issue(tmp_path, "ben", True)
+        assert statuses(ann, ben, cluster.token) == [200, 200, 200]
+    with LocalCluster(tmp_path, nodes=1, ranks=1) as cluster:
+        cy, second_owner = tokens.issue(tmp_path, "cy", True), cluster.token
+        assert statuses(ann, ben, cy) == [400, 400, 200]
+    with LocalCluster(tmp_path, nodes=1, ranks=1, resume=True, run_id=first) as cluster:
+        assert statuses(cy, second_owner, ann) == [400, 400, 200]
+        assert statuses(ben, cluster.token, tokens.issue(tmp_path, "di", True)) == [200, 200, 200]
+
+
 def test_a_key_gets_the_same_answer_at_every_gateway_and_after_a_crash(start_cluster):
     cluster = start_cluster(nodes=1, ranks=1, gateways=3)
     path = "breach/commands/set?inflow=7&wait&timeout=100"

@@ -60,7 +60,7 @@ from livesteer.wire import api, updates
 STATIC = Path(__file__).parent.parent / "console" / "static"
 KEY_HEADER = "Idempotency-Key"
 WHICH_RUN = (
-    "this token is older than the run, so the command may be a repeat of one for the folder's last run. If it is "
+    "this token was made for another run of the folder, so the command may be a repeat of one for that. If it is "
     f"meant for this run, add the header `{RUN_HEADER}` with the `run_id` from /api/session, or use a new token"
 )
 _KEY = re.compile(r'("?)([!#-~]{1,120})\1')  # The header's standard puts it in quotes, and most clients don't.
@@ -441,7 +441,8 @@ async def _submit(
 def _name_of(request: web.Request, options: CommandOptions) -> tuple[str, int] | None:
     """The command's client and number. To the log, a key is a client that sends one command."""
     keys = request.headers.getall(KEY_HEADER, [])
-    if (permit := connection_of(request).permit) and permit.had_earlier_run and RUN_HEADER not in request.headers:
+    permit, run_id = connection_of(request).permit, connection_of(request).all.gateway.cluster.run_id
+    if permit and permit.first_run not in ("", run_id) and RUN_HEADER not in request.headers:
         raise BadRequest(WHICH_RUN)
     if options.client is not None and options.seq is not None and not keys:
         return options.client, options.seq

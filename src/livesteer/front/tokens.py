@@ -57,7 +57,7 @@ class Permit(msgspec.Struct, frozen=True):
     adopted: bool = False  # Earlier releases' files lack this.
     in_doubt: bool = False  # It may have been revoked in the folder that this one was copied from.
     birth: Birth | None = None  # of the file that it was written in
-    had_earlier_run: bool = False  # It was valid in an earlier run of this folder.
+    first_run: str = ""  # The first run in which it was valid. It is empty until the folder is started again.
 
     @property
     def id(self) -> str:
@@ -84,10 +84,10 @@ def mark(folder: str | Path, marked: Iterable[Permit], in_doubt: bool) -> None:
         sync_folder(home)
 
 
-def note_new_run(folder: str | Path) -> None:
+def note_last_run(folder: str | Path, run_id: str) -> None:
     """The folder's tokens outlive its last run, so their requests may still be meant for that one."""
-    for permit in [it for it in permits(folder) if not it.had_earlier_run]:
-        mark(folder, [msgspec.structs.replace(permit, had_earlier_run=True)], permit.in_doubt)
+    for permit in [it for it in permits(folder) if not it.first_run]:
+        mark(folder, [msgspec.structs.replace(permit, first_run=run_id)], permit.in_doubt)
 
 
 def _encoded(permit: Permit, file: Path) -> bytes:

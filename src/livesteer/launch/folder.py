@@ -20,7 +20,7 @@ from livesteer.front.tokens import (
     is_put_back,
     issue,
     mark,
-    note_new_run,
+    note_last_run,
     permits,
     revoke,
     revoke_digests,
@@ -119,13 +119,12 @@ def issue_owner_token(folder: Path, resumed: bool) -> str:
         revoke(folder, OWNER)
     _revoke_printed(folder)
     with suppress(UsageError):  # There has been no run here.
-        if load_cluster(folder).home == folder.stat().st_ino:
+        if (last := load_cluster(folder)).home == folder.stat().st_ino:
             mark(folder, [it for it in permits(folder) if is_put_back(folder, it)], in_doubt=True)
             mark(folder, [it for it in permits(folder) if not (it.birth or it.in_doubt)], in_doubt=False)
         else:
             mark(folder, permits(folder), in_doubt=True)
-        if not resumed:
-            note_new_run(folder)
+        note_last_run(folder, last.run_id)
     if any(it.in_doubt and it.user != OWNER for it in permits(folder)):
         logger.warning(
             "%s may be a copy that lacks revocations, so its tokens are refused. To keep them, check `livesteer token "
