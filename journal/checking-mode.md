@@ -38,15 +38,15 @@ Bug 1090's is the one exception. A solver that uses up a whole field at each ste
 | 832 | Each rank looks for all others' centres in its own cells. A folded mesh is left out, which was the false alarm of the earlier try | Raises for a copy. Warns of a cell that nobody owns, which may be a periodic image |
 | 833 | Rank 0 compares fresh digests, so a change within an array counts too | Raises |
 | 1262 | A copy of each field before each handler, compared row by row with what it named to `edit` | Raises. For a read-only field, which its getter may refill, it only warns unless the handler has failed |
-| 1090 | Whether 1% of a command's write is left in any cell a step later | Raises if over half of the field was written. Otherwise it warns, since a boundary's cells are overwritten too |
+| 1090 | Whether 2% of a command's write is left in any cell in either of the next two steps | Raises if over half of the field was written. Otherwise it warns, since a boundary's cells are overwritten too |
 | 1094 | Digests of the state before a handler and of its edits, kept in the run's folder | Raises if a resume has the same state and other edits |
-| 717 | A `delete` after that step's checkpoint, and then the same name again | Raises |
+| 717 | A `delete` after that step's checkpoint, and then the same name again | Warns |
 | 339 | A point that moves by a tenth of the domain in one step, not counting periodic edges | Warns. Two owners of one id raise |
 
 **Bug 1094's page says that no digest can work,** since a sound solver differs in its last bits on other ranks. That holds for a digest of the edits alone. With the state before the handler as the key, such a solver just finds no match.
 The digests are in a file and not in the log, so the log's format is unchanged, and a replay compares nothing.
 
-**Bug 717's contract is now stricter than what a resume needs.** A solver that repeats its `delete` when it resumes is right, but its first run can't show that. Deleting before the checkpoint is always possible.
+**Bug 717's check only warns.** A solver that repeats its `delete` when it resumes is right, but its first run can't show that.
 
 **The mode sends no command of its own.** A trial write would test bugs 1090 and 1262 with no client, but it would change the solver's numbers, and a handler's arguments can't be guessed. So those checks need a client or a replay.
 
@@ -54,6 +54,20 @@ The digests are in a file and not in the log, so the log's format is unchanged, 
 
 Saltmarsh's `reset` wrote to its fields with no `edit` under `--frames copied` and `--frames shared`, so a failure would not have been put back. It now calls `edit`.
 I had expected no breach there. A replay of two gauges that an earlier release gave one id is reported too, and rightly.
+
+## What a tester found
+
+A model that had not written the mode ran about 130 small sound solvers under it. Four kinds were ended by a false alarm. Each now has a test in `tests/rank/checking/` that failed before.
+
+| The sound solver | The false alarm, and its cause | The fix |
+|---|---|---|
+| A leapfrog scheme, with a write to most of a field | "Own memory". The next step comes from the level before the written one, so the write shows only in the second | Two steps are looked at. The share that counts as gone is 2%, which is 1% a step as before |
+| One that saves at the end of a step, and regrids by `delete` at the start of the next | "Delete before saving". Its resume repeats the `delete`, as the release's manual asks, and it can't decide to regrid any sooner | A warning |
+| One whose handler has been mended, and is resumed with `revise` | "Repeatable handlers". The digests' key had the skipped commands, but not the revised ones | It has both |
+| One whose bounds leave out masked cells, such as land | "True bounds". The audit read the masked cells too. The ordinary audit is the same code, and is older than the mode | Bounds are ignored for a field with a mask |
+
+The first three came with the mode. A bound that leaves out a NaN still raises, rightly, since a maximum must count those cells. The manual now says so.
+Shared arrays of seven types, in five layouts and with three kinds of ghosts, gave no false alarm. Nor did vector points with ghosts, vertex fields, setters, nested meshes, or handlers that declare, delete or regrid.
 
 ## Cost
 

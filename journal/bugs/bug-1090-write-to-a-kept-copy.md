@@ -28,4 +28,4 @@ Writes that are in a log are repeated as they ran, whatever the field now says, 
 **Cost.** A solver whose clients write to a field that it gives only by its unit must add a word, as about 100 of the project's own files did. No step pays for it.
 A solver that asks for writes to a copy still loses them, like one that [binds the wrong array](bug-836-wrong-array-never-found.md). That is an expected failure.
 
-**[The checking mode](../checking-mode.md)** raises if a write to most of a field is gone a step later, and warns for a smaller one. An ordinary run is unchanged. See `test_a_write_to_a_copy_that_the_solver_keeps`, in `tests/rank/checking/`.
+**[The checking mode](../checking-mode.md)** raises if a write to most of a field is gone from the next two steps, and warns for a smaller one. An ordinary run is unchanged. See `test_a_write_to_a_copy_that_the_solver_keeps`, in `tests/rank/checking/`.

@@ -26,4 +26,4 @@ It costs a small file for each such deletion, for which rank 0 waits 0.25 s at m
 **What no rule closes.** A job that ends before either leaves just what one leaves that would never have deleted, or only tidied up. The note is also lacking in a branch or a restored folder, or if rank 0 has moved to a machine with its own copy of the folder.
 The first is an expected failure in the same file.
 
-**[The checking mode](../checking-mode.md)** raises if a name is declared again after a `delete` that followed that step's checkpoint. An ordinary run is unchanged. See `test_a_name_that_is_used_again_after_a_checkpoint`, in `tests/rank/checking/`.
+**[The checking mode](../checking-mode.md)** warns if a name is declared again after a `delete` that followed that step's checkpoint. An ordinary run is unchanged. See `test_a_name_that_is_used_again_after_a_checkpoint`, in `tests/rank/checking/`.

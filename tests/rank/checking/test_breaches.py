@@ -210,6 +210,26 @@ def test_a_write_to_a_copy_that_the_solver_keeps(region, is_copy, caplog):
     assert ('"own memory" may be broken' in caplog.text) == (is_copy and not is_whole)
 
 
+def test_bounds_may_leave_out_masked_cells():
+    def solver(steering, rank):
+        wet = np.arange(32).reshape(2, 4, 4) > 0
+        mesh, h = water(steering, rank, h=Field(valid="wet"), wet=Field(dtype="bool")), np.where(wet, 1.0, 1e30)
+        mesh["h"], mesh["wet"] = lambda: h, lambda: wet
+        return lambda step: mesh.set_bounds("h", high=np.ones(2))
+
+    expect(run(solver), None)
+
+
+def test_a_write_to_one_time_level_of_a_leapfrog_is_not_taken_for_lost(caplog):
+    def solver(steering, rank):
+        q = {"old": np.zeros((2, 4, 4)), "h": np.zeros((2, 4, 4))}
+        water(steering, rank)["h"] = lambda: q["h"]
+        return lambda step: q.update(old=q["h"], h=q["old"] + (np.roll(q["h"], 1, 2) - np.roll(q["h"], -1, 2)) / 4)
+
+    expect(run(solver, stock("add", value=5.0, region=[0, 0, 4, 1])), None)
+    assert "be broken" not in caplog.text
+
+
 @pytest.mark.parametrize("how", ["edit", "row", "alias", "diagnostic", "regrid", "no edit", "other row", "fails"])
 def test_a_handler_that_writes(how, caplog):
     def solver(steering, rank):
@@ -265,7 +285,7 @@ def test_a_parameter_that_follows_a_series_by_each_ranks_clock_may_differ():
 
 
 @pytest.mark.parametrize("how", ["delete first", "tidy up", "declare again"])
-def test_a_name_that_is_used_again_after_a_checkpoint(how):
+def test_a_name_that_is_used_again_after_a_checkpoint(how, caplog):
     def solver(steering, rank):
         steering.parameters("cycle")
 
@@ -281,7 +301,11 @@ def test_a_name_that_is_used_again_after_a_checkpoint(how):
 
         return advance
 
-    expect(run(solver), Contract.DELETE_BEFORE_SAVING if how == "declare again" else None, "'cycle'", "of step 2")
+    expect(run(solver), None)  # A resume may well repeat that delete, and the first run can't tell.
+    warning = (
+        "\"delete before saving\" may be broken at step 4: 'cycle' was deleted just after the checkpoint of step 2"
+    )
+    assert (warning in caplog.text) == (how == "declare again")
 
 
 def squares(left, right, bottom, top):

@@ -125,8 +125,8 @@ def test_a_handler_in_c_that_writes_with_no_edit(start_cluster, tmp_path):
         wait_until(lambda: '"writes through edit" is broken' in output_of(cluster))
 
 
-@pytest.mark.parametrize("survey", ["7", "9"])
-def test_a_handler_that_writes_otherwise_in_a_resume(start_cluster, tmp_path, survey):
+@pytest.mark.parametrize(("survey", "revise"), [("7", ""), ("9", ""), ("9", "1")])
+def test_a_handler_that_writes_otherwise_in_a_resume(start_cluster, tmp_path, monkeypatch, survey, revise):
     (path := tmp_path / "survey.txt").write_text("7")
     solver = [sys.executable, str(SOLVERS / "surveyed.py"), str(path)]
     with subprocess.Popen(["livesteer", "run", "--", *solver], cwd=tmp_path) as first:
@@ -134,8 +134,9 @@ def test_a_handler_that_writes_otherwise_in_a_resume(start_cluster, tmp_path, su
             client["pond"].command("load")
         assert first.wait(120) == 0
     path.write_text(survey)
+    monkeypatch.setenv("LIVESTEER_REVISE", revise)
     code, said = attempt("livesteer", "run", "--resume", "--", *solver, cwd=tmp_path)
-    assert bool(code) == (survey == "9"), said
+    assert bool(code) == (survey == "9" and not revise), said
     assert ('"repeatable handlers" is broken: pond.load' if code else PASSED) in said
 
 

@@ -20,7 +20,7 @@ from livesteer.rank.objects.sweep import interior
 from livesteer.wire import codec
 
 _Edit = tuple[Fielded, str, Any, np.ndarray | None]  # It ends with the values, and a flag for each edited row.
-_TRACE = 0.01  # A write is gone if no more than this share of it is left in any cell.
+_TRACE = 0.02  # A write is gone if no more than this share of it is left in any cell.
 
 
 class Snapshot:
@@ -57,7 +57,8 @@ class Handlers:
 
     Rank 0 keeps a digest of the state before each, and one of what it has edited, in the file `history`. A later
     attempt that comes to the same command in the same state must make the same edits. With another number of ranks,
-    or a solver that doesn't repeat to the bit, the state is not the same, and nothing is compared.
+    or a solver that doesn't repeat to the bit, the state is not the same, and nothing is compared. Nor is it between
+    attempts that skip or revise different commands, since those change the past on purpose.
     """
 
     def __init__(
@@ -148,8 +149,9 @@ class Handlers:
 
 
 class Traces:
-    """Sees whether anything is left of a step's writes when the next step has been worked out.
+    """Sees whether anything is left of a step's writes in either of the next two steps.
 
+    A leapfrog scheme works each step out from the last but one, so a write to it shows only in the second.
     A sound solver overwrites some cells, as on a boundary. So it is a breach only if most of the field was written.
     """
 
@@ -157,6 +159,7 @@ class Traces:
         self._findings = findings
         self._before: dict[tuple[Fielded, str], Snapshot] = {}
         self._written: list[tuple[Snapshot, Snapshot | None]] = []
+        self._older: list[tuple[Snapshot, Snapshot | None, int]] = []  # with how many cells showed it a step later
 
     def note_edit(self, owner: Fielded, field: str) -> None:
         if (owner, field) not in self._before:
@@ -168,29 +171,31 @@ class Traces:
 
     def check(self, owners: Iterable[Fielded]) -> None:
         """Call it before the next step's commands. Collective."""
-        written, self._written = self._written, []
-        own = {_label(it.owner, it.field): _trace(it, after) for it, after in written}
+        own = {_label(it.owner, it.field): _trace(it, after, shown) for it, after, shown in self._older}
+        self._older, self._written = [(*it, _trace(*it)[2]) for it in self._written], []
         labels = self._findings.union(list(own))
         sizes = {_label(it, field): (it, field) for it in owners for field in it.stored}
         for label in [it for it in labels if it in sizes and it not in own]:
             own[label] = len(Snapshot(*sizes[label]).cells), 0, 0
         for label, shares in self._findings.gather(own).items() if labels else ():
             cells, changed, lasting = np.sum(list(shares.values()), 0)
-            evidence = f"a command wrote to {changed} of the {cells} values of {label}, and a step later that is gone"
+            evidence = (
+                f"a command wrote to {changed} of the {cells} values of {label}, and the next two steps lack that"
+            )
             if changed and not lasting and 2 * changed > cells:
                 self._findings.note(Contract.OWN_MEMORY, evidence)
             elif changed and not lasting:
                 self._findings.hint(Contract.OWN_MEMORY, label, evidence)
 
 
-def _trace(before: Snapshot, after: Snapshot | None) -> tuple[int, int, int]:
-    """How many cells there are, how many were changed, and how many of those may still show it."""
+def _trace(before: Snapshot, after: Snapshot | None, shown: int = 0) -> tuple[int, int, int]:
+    """How many cells there are, how many were changed, and `shown` plus how many of those may still show it."""
     if not after or not (now := after.again()):
         return 0, 0, 1
     changed = before.differs_from(after)
     old, new, present = [it.cells[changed].astype(np.float64) for it in (before, after, now)]
     is_gone = abs(present - old) <= _TRACE * abs(new - old)
-    return len(changed), int(changed.sum()), int((~is_gone).sum())
+    return len(changed), int(changed.sum()), shown + int((~is_gone).sum())
 
 
 def _label(owner: Fielded, field: str) -> str:

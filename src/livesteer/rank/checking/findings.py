@@ -45,7 +45,7 @@ class Contract(Enum):
         "If all ranks can save at one point of the program, call checkpoint(together=True), which is "
         "livesteer_checkpoint_together in C"
     )
-    DELETE_BEFORE_SAVING = "Delete the object before that step's checkpoint, or give the new object another name"
+    DELETE_BEFORE_SAVING = "If it would not, delete the object before the checkpoint, or give the new one another name"
 
     @property
     def title(self) -> str:

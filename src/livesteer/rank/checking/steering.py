@@ -74,12 +74,12 @@ class CheckedSteering(Steering):
         history = None
         if source.lookout and opening.cluster:
             history = source.lookout.folder / "runs" / opening.cluster.run_id / "checked-handlers"
-        skipped = opening.script.skipped
+        changes = opening.script.skipped, hash(tuple(opening.revise))
         publisher = self._publisher
         publisher.loans = Loans(findings)
         publisher.traces = Traces(findings)
         publisher.handlers = Handlers(
-            findings, self._objects.own.values(), lambda: [self.step, self._commands.index, skipped], history
+            findings, self._objects.own.values(), lambda: [self.step, self._commands.index, changes], history
         )
         self._ids = objects.LastingIds(findings)
         self._cell_owners = objects.CellOwners(findings, publisher._problems)
@@ -159,10 +159,10 @@ class CheckedSteering(Steering):
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if (step := self._deleted_after_saving.get(spec.name)) is not None:
             evidence = (
-                f"{spec.name!r} was deleted just after the checkpoint of step {step}, and is declared again, so a run "
-                "that resumes from there would take the new object for the old"
+                f"{spec.name!r} was deleted just after the checkpoint of step {step}, and is declared again. A run "
+                "that resumes from there must repeat that delete, or it takes the new object for the old"
             )
-            self._findings.note(Contract.DELETE_BEFORE_SAVING, evidence)
+            self._findings.hint(Contract.DELETE_BEFORE_SAVING, spec.name, evidence)
         return super()._declare(kind, spec)
 
     def _is_checking(self) -> bool:

@@ -10,6 +10,7 @@ import numpy as np
 
 from livesteer._native import extent, patches_fit
 from livesteer.model.errors import UsageError
+from livesteer.model.expressions import resolve
 from livesteer.model.parts import Layout, MeshPart, PointsPart, Rows
 from livesteer.model.region import brief
 from livesteer.model.remote import Remote
@@ -78,7 +79,8 @@ class Mesh(Fielded):
         self.margins = {it: tuple((both_sides + extras(stagger_of(spec, it), spec.dim)).tolist()) for it in self.stored}
         self._vetted = False
         self._audits: dict[tuple[str, int], Audit] = {}  # by field and side
-        self._unbounded: set[str] = set()  # fields whose bounds have proved untrue
+        # Bounds are ignored for fields with masks, which queries always scan, and once they have proved untrue.
+        self._unbounded = {it for it in spec.fields if resolve(spec, it).masks}
         self.set_layout([], [], [])
 
     def set_layout(self, level: Any, lo: Any, hi: Any, row: Any = None) -> None:
