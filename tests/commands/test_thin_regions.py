@@ -1,5 +1,9 @@
 """A thin region is written wherever it runs, or its outcome says that it was not. Shapely is the judge."""
 
+import sys
+import tracemalloc
+from itertools import count
+
 import numpy as np
 import pytest
 import shapely
@@ -153,9 +157,9 @@ def test_no_triangle_whose_angles_are_20_degrees_or_more_has_a_gap(kind):
 
 def test_a_plump_outline_has_no_gap_to_look_for():
     random, centres, plump = np.random.default_rng(5), np.arange(-9.0, 10), 0
-    for count in random.integers(3, 12, 400):
-        turns = (np.arange(count) + random.uniform(0, 0.9, count)) / count * 2 * np.pi * random.choice([1, -1, 2])
-        ring = np.transpose([np.cos(turns), np.sin(turns)]) * random.uniform(random.uniform(0.1, 1), 1, (count, 1))
+    for corners in random.integers(3, 12, 400):
+        turns = (np.arange(corners) + random.uniform(0, 0.9, corners)) / corners * 2 * np.pi * random.choice([1, -1, 2])
+        ring = np.transpose([np.cos(turns), np.sin(turns)]) * random.uniform(random.uniform(0.1, 1), 1, (corners, 1))
         outline = Outline(Region((*(8 * ring).min(0), *(8 * ring).max(0)), [[8 * ring]]))
         if outline.is_plump:
             plump += 1
@@ -229,3 +233,31 @@ def test_a_part_that_is_put_back_after_a_regrid_needs_only_the_patches_near_it(s
     np.testing.assert_allclose(*found)
     table = np.concatenate(pooled).reshape(-1, 5)
     assert (table[:, 1] >> table[:, 0] <= 4).all()
+
+
+@pytest.mark.parametrize("side", [8, 1024])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_long_levee_takes_little_memory_and_few_calls_for_each_patch(side, is_listed):
+    corners = np.indices((1024 // side,) * 2).reshape(2, -1).T * side
+    bed, calls = np.zeros((len(corners), side, side)), count()
+
+    def declare(steering, rank):
+        mesh = steering.mesh(
+            "land", domain=(0, 0, 1024, 1024), cells=(1024, 1024), fields={"bed": Field(writable=True)}
+        )
+        mesh.set_layout(0 * corners[:, 0], corners, corners + side)
+        mesh["bed"] = lambda: list(bed) if is_listed else bed
+        return mesh
+
+    job, line = Ranks(declare), shapely.geometry.mapping(shapely.LineString([(5, 5), (1000, 1015)]).buffer(0.1))
+    job._each = lambda function: [function(0)]
+    tracemalloc.start()
+    sys.setprofile(lambda frame, event, argument: event == "call" and next(calls))
+    try:
+        assert job.run("set", field="bed", value=1, region=line).fate == "partial"
+        assert job.run("scatter", field="bed", values=np.ones((1, 1)), region=line, resample="max").fate == "applied"
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        sys.setprofile(None)
+        tracemalloc.stop()
+    assert peak_bytes < 6 * bed.nbytes and next(calls) < 10_000 + (40 if is_listed else 10) * len(corners)

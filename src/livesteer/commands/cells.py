@@ -10,7 +10,7 @@ from __future__ import annotations
 import math
 import struct
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Any
 
@@ -56,22 +56,15 @@ class PatchCells:
 
     def centres(self) -> list[np.ndarray]:
         """The cells' x, y and perhaps z, each of which broadcasts to (patches, [z,] y, x)."""
-        return self._along(partial(self._grid.centres, self.level), 0)
+        return [self._grid.centres(self.level, axis, it) for axis, it in enumerate(self.indices())]
 
-    def boxes(self) -> tuple[list[np.ndarray], list[np.ndarray]]:
-        """The middles of the boxes that the cells fill, and half their sides, in the form of `centres`."""
-        lows, highs = [self._along(partial(self._grid.edges, self.level), it) for it in (0, 1)]
-        return [(a + b) / 2 for a, b in zip(lows, highs, strict=True)], [
-            (b - a) / 2 for a, b in zip(lows, highs, strict=True)
-        ]
-
-    def _along(self, position: Callable[[int, np.ndarray], np.ndarray], shift: int) -> list[np.ndarray]:
+    def indices(self) -> list[np.ndarray]:
+        """The same for their numbers along each axis, counted across the whole level."""
         dim, cut, corners, found = self._grid.dim, self._cut, self._layout.lo[self.patches], []
         for axis in range(dim):
-            cells = corners[:, axis, None] + np.arange(cut[1 + 2 * axis] + shift, cut[2 + 2 * axis] + shift)
             shape = [len(corners)] + [1] * dim
             shape[-1 - axis] = -1
-            found.append(position(axis, cells).reshape(shape))
+            found.append((corners[:, axis, None] + np.arange(cut[1 + 2 * axis], cut[2 + 2 * axis])).reshape(shape))
         return found
 
     def keep(self, mask: np.ndarray) -> None:

@@ -16,16 +16,18 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, may_share_memory, overlapping
-from livesteer.commands.outlines import SHRUNK, Outline
+from livesteer.commands.outlines import Crossed, Outline
 from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, MIN, SAMPLE, Stretched
 from livesteer.commands.saved import SavedPatches, Taken
 from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
 from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.model.grid import grid_of
+from livesteer.model.parts import Layout
 from livesteer.model.region import Region
 from livesteer.model.remote import Remote
 from livesteer.model.shortfall import Shortfall
+from livesteer.model.spec import ObjectSpec
 from livesteer.model.staggering import stagger_of
 
 _READ, _SET, _ADD = range(3)  # what `_native.sweep` does
@@ -210,24 +212,26 @@ def _stage_extremes(
     target: Target, field: str, region: Region, array: Stretched, method: str, fills_region: bool
 ) -> Staged:
     """It writes to every cell that the region overlaps."""
-    found = _find(target, field, Region(region.bounds), overlapping)
-    coverage = {block: array.coverage(block) for block in found}
-    if not (region.is_box and fills_region):
-        outline, (bottom, top) = Outline(region), region.bounds[2::3] if len(region.bounds) == 6 else (-np.inf, np.inf)
+    crossed: dict[int, Crossed] = {}  # by level
+
+    def reached(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stagger: int) -> list[PatchCells]:
+        found, grid = overlapping(spec, layout, Region(region.bounds), True, stagger), grid_of(spec).staggered(stagger)
+        for level in {it.level for it in found}:
+            crossed[level] = Crossed(Outline(region), grid, [it for it in found if it.level == level])
         for block in found:
-            (x, y, *z), (dx, dy, *dz) = block.boxes()
-            middles, halves = [np.stack(np.broadcast_arrays(*it), -1) for it in ((x, y), (dx * SHRUNK, dy * SHRUNK))]
-            is_cut = np.zeros(middles.shape[:-1], bool)
-            is_cut.flat[outline.crossing(middles.reshape(-1, 2), halves.reshape(-1, 2))[0]] = True
-            shares = np.where(is_cut, 0.5, region.contains(x, y))  # Only whether a share is 0 or 1 matters.
-            if z:
-                shares = shares * np.where((z[0] - dz[0] * SHRUNK < bottom) | (z[0] + dz[0] * SHRUNK > top), 0.5, 1)
-            coverage[block] = coverage[block] * shares
-            is_reached = coverage[block] > 0
-            coverage[block] = coverage[block][(is_reached & block.mask).reshape(len(is_reached), -1).any(1)]
-            block.keep(is_reached)
-    found, change = [it for it in found if it.rows], partial(_put_extremes, method)
-    return _stage_cells(target, field, found, change, lambda it: (array.reduce(it, method), coverage[it]))
+            x, y, *z = block.centres()
+            is_reached = crossed[block.level].of(block, False) | region.contains(x, y)
+            block.keep(is_reached.repeat(z[0].shape[1], 1) if z else is_reached)
+        return [it for it in found if it.rows] if stacked else [it for block in found for it in block.apart()]
+
+    def reduced(block: PatchCells) -> tuple[np.ndarray, np.ndarray]:
+        coverage = array.coverage(block)  # Only whether it is 0 or 1 matters.
+        if crossed:
+            np.multiply(coverage, 0.5, out=coverage, where=crossed[block.level].of(block, True))
+        return array.reduce(block, method), coverage
+
+    found = _find(target, field, region, overlapping if region.is_box and fills_region else reached)
+    return _stage_cells(target, field, found, partial(_put_extremes, method), reduced)
 
 
 def _put_extremes(method: str, field: Any, cells: np.ndarray, reduced: tuple[np.ndarray, ...], where: Any) -> None:

@@ -12,11 +12,12 @@ from functools import cached_property
 
 import numpy as np
 
+from livesteer.commands.cells import PatchCells
 from livesteer.commands.polygons import ranges
 from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 
-SHRUNK = 1 - 1e-6  # A cell is shrunk so, lest an outline that runs along its edge be taken to cross it.
+_SHRUNK = 1 - 1e-6  # A cell is shrunk so, lest an outline that runs along its edge be taken to cross it.
 # The outline that a gap cuts off is longer than so many cells, and than so many times the region's width at the gap.
 # So a corner of 20° or more never makes one.
 _CUT_CELLS, _CUT_WIDTHS = 3, 6
@@ -36,7 +37,7 @@ class Outline:
         self.polygon = np.arange(len(polygons)).repeat([len(it) for it in polygons])[self.ring]
         self.bounds = np.array([(it[0].min(0), it[0].max(0)) for it in polygons])  # of each polygon
         self.lengths = np.hypot(*(self.ends - self.starts).T)
-        self._lows, self._highs = np.minimum(self.starts, self.ends), np.maximum(self.starts, self.ends)
+        self.lows, self.highs = np.minimum(self.starts, self.ends), np.maximum(self.starts, self.ends)
 
     @cached_property
     @np.errstate(all="ignore")
@@ -63,7 +64,7 @@ class Outline:
 
     def _near(self, ends: np.ndarray, boxes: np.ndarray, first: int, end: int) -> Iterator[np.ndarray]:
         """Pairs of a box and one of these sides whose bounds overlap. `ends` has their lows, and minus their highs."""
-        limits, count = np.vstack([self._highs[first:end].T, -self._lows[first:end].T]), end - first
+        limits, count = np.vstack([self.highs[first:end].T, -self.lows[first:end].T]), end - first
         kept = np.flatnonzero((ends < limits.max(1, keepdims=True)).all(0))
         ends, boxes = ends.take(kept, 1), boxes[kept]
         if count > 1 and count * len(boxes) > _PAIRS_AT_ONCE:
@@ -77,7 +78,7 @@ class Outline:
         """Whether each of some sides runs through a convex cell, which is given by its corners in order."""
         middles = corners.mean(1, keepdims=True)
         corners, start, end = (
-            (corners - middles) * SHRUNK,
+            (corners - middles) * _SHRUNK,
             *[it[sides, None] - middles for it in (self.starts, self.ends)],
         )
         across, edges = cross(end - start, corners - start), np.roll(corners, -1, 1) - corners
@@ -116,7 +117,7 @@ class Outline:
         for axis in (0, 1):
             own, lines = centres[axis], centres[1 - axis]
             sides, line = ranges(
-                lines.searchsorted(self._lows[:, 1 - axis]), lines.searchsorted(self._highs[:, 1 - axis], "right")
+                lines.searchsorted(self.lows[:, 1 - axis]), lines.searchsorted(self.highs[:, 1 - axis], "right")
             )
             start, along = self.starts[sides], (self.ends - self.starts)[sides]
             with np.errstate(all="ignore"):
@@ -140,6 +141,35 @@ class Outline:
             is_small = (np.diff(spans)[..., 0] <= _SMALL_CELLS).all(0)
             found.append(self.bounds[is_small & ~self.region.contains(xs[:, None], ys[..., None]).any((1, 2))].mean(1))
         return np.concatenate(found)
+
+
+class Crossed:
+    """The cells of one level that a region's outline runs through, among those of some blocks."""
+
+    @np.errstate(all="ignore")
+    def __init__(self, outline: Outline, grid: Grid, blocks: list[PatchCells]) -> None:
+        spans, shrunk = np.concatenate([it.spans() for it in blocks]), []
+        self._first, end = spans[..., 0].min(0), spans[..., 1].max(0)
+        for axis in range(grid.dim):
+            edges = grid.edges(blocks[0].level, axis, np.arange(self._first[axis], end[axis] + 1))
+            margins = np.diff(edges) * (1 - _SHRUNK) / 2
+            shrunk.append((edges[:-1] + margins, edges[1:] - margins))
+        ((lefts, rights), (bottoms, tops), *layers), bounds = shrunk, outline.region.bounds
+        sides, rows = ranges(tops.searchsorted(outline.lows[:, 1], "right"), bottoms.searchsorted(outline.highs[:, 1]))
+        (x, y), (dx, dy) = outline.starts[sides].T, (outline.ends - outline.starts)[sides].T
+        enters, leaves = np.sort(x + dx * ((np.array([bottoms[rows], tops[rows]]) - y) / dy).clip(0, 1), 0)
+        own, columns = ranges(rights.searchsorted(enters, "right"), lefts.searchsorted(leaves))
+        self._width = len(lefts)
+        self._numbers = np.append(np.unique(rows[own] * self._width + columns), len(tops) * self._width)
+        # Which layers the region holds only in part, if it has a floor and a ceiling.
+        self._layers = (layers[0][0] < bounds[2]) | (layers[0][1] > bounds[5]) if len(bounds) == 6 else None
+
+    def of(self, block: PatchCells, with_layers: bool) -> np.ndarray:
+        """Flags that broadcast to the block's cells."""
+        x, y, *z = [it - first for it, first in zip(block.indices(), self._first, strict=True)]
+        numbers = y * self._width + x
+        found = self._numbers[self._numbers.searchsorted(numbers)] == numbers
+        return found | self._layers[z[0]] if with_layers and self._layers is not None else found
 
 
 def cross(a: np.ndarray, b: np.ndarray) -> np.ndarray:

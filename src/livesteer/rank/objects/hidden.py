@@ -16,10 +16,10 @@ import numpy as np
 
 from livesteer.commands.cells import blocks
 from livesteer.commands.outlines import Outline, gaps_of_level
+from livesteer.commands.polygons import ranges
 from livesteer.commands.reach import is_gather, shadows
 from livesteer.model.entries import EXACT_FORMAT, Command
 from livesteer.model.grid import Grid, grid_of
-from livesteer.model.parts import Layout
 from livesteer.model.region import Region
 from livesteer.model.staggering import extras, stagger_of
 from livesteer.rank.collectives.comm import Communicator
@@ -45,9 +45,12 @@ def consult(comm: Communicator, mesh: Mesh | None, command: Command, rules: int)
     if not len(suspects):
         return {}
     is_own, votes = np.zeros(len(suspects), bool), np.ones(len(suspects) + 1)
-    for level, inside in _in_patches(grid_of(mesh.spec), mesh.layout, suspects[:, 2:]) if mesh else ():
-        is_own[inside] |= suspects[inside, 0] == level
-        votes[inside] *= suspects[inside, 1] >= level
+    if mesh:
+        layout, scales = mesh.layout, grid_of(mesh.spec).scales[mesh.layout.level]
+        cells = suspects[:, 2 : 2 + mesh.spec.dim]
+        patches, inside = _meeting(layout.lo * scales, layout.hi * scales, cells, cells + 1)
+        is_own[inside[suspects[inside, 0] == layout.level[patches]]] = True
+        votes[inside[suspects[inside, 1] < layout.level[patches]]] = 0
     votes[-1] = not (mesh and blocks(mesh.spec, mesh.layout, region, True, stagger_of(mesh.spec, field)))
     comm.minimum(votes)
     counted, is_gap, has_missed = is_own & (votes[:-1] > 0), suspects[:, 0] == suspects[:, 1], votes[-1]
@@ -76,14 +79,18 @@ def _in_gaps(mesh: Mesh, field: str, outline: Outline) -> Iterator[np.ndarray]:
     for level in np.unique(layout.level).tolist():
         lo, hi = layout.lo[layout.level == level], layout.hi[layout.level == level]
         hi = hi + extras(grid.stagger, grid.dim) * (hi * grid.scales[level] == grid.counts)  # so each face counts once
-        for first, end in gaps_of_level(grid, level, outline, np.array([lo.min(0), hi.max(0)])):
-            lows, highs = np.maximum(lo, first), np.minimum(hi, end)
-            for patch in np.flatnonzero((lows < highs).all(1)).tolist():
-                cells = np.indices(highs[patch] - lows[patch]).reshape(grid.dim, -1).T + lows[patch]
-                suspects = np.full((len(cells), _COLUMNS), level, np.int64)
-                centres = cells * grid.scales[level] + grid.scales[level] // 2
-                suspects[:, 2 : 2 + grid.dim] = np.minimum(centres, np.subtract(grid.counts, 1))
-                yield suspects
+        first, end = gaps_of_level(grid, level, outline, np.array([lo.min(0), hi.max(0)])).swapaxes(0, 1)
+        if not len(first):
+            continue
+        patches, gaps = _meeting(lo, hi, first, end)
+        first, end = np.maximum(lo[patches], first[gaps]), np.minimum(hi[patches], end[gaps])
+        for axis in range(grid.dim):  # Each box becomes its cells.
+            boxes, along = ranges(first[:, axis], end[:, axis])
+            first, end = first[boxes], end[boxes]
+            first[:, axis] = along
+        suspects, centres = np.full((len(first), _COLUMNS), level), first * grid.scales[level] + grid.scales[level] // 2
+        suspects[:, 2 : 2 + grid.dim] = np.minimum(centres, np.subtract(grid.counts, 1))
+        yield suspects
 
 
 def _suspects(mesh: Mesh, field: str, region: Region) -> Iterator[np.ndarray]:
@@ -126,9 +133,10 @@ def _has_any(grid: Grid, level: int, region: Region, cells: np.ndarray, reach: i
     return np.concatenate(found)
 
 
-def _in_patches(grid: Grid, layout: Layout, cells: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:
-    """The level of each patch near any of these finest cells, and which of them it holds."""
-    cells, scales = cells[:, : grid.dim], grid.scales[layout.level]
-    lo, hi = layout.lo * scales, layout.hi * scales
-    for patch in np.flatnonzero(((lo <= cells.max(0)) & (hi > cells.min(0))).all(1)).tolist():
-        yield layout.level.item(patch), np.flatnonzero(((lo[patch] <= cells) & (cells < hi[patch])).all(1))
+def _meeting(lo: np.ndarray, hi: np.ndarray, first: np.ndarray, end: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Each of some patches, with each of one or more boxes that it overlaps."""
+    near, order = np.flatnonzero(((lo < end.max(0)) & (hi > first.min(0))).all(1)), first[:, 0].argsort()
+    own, at = ranges(*first[order, 0].searchsorted([lo[near, 0] - (end - first)[:, 0].max() + 1, hi[near, 0]]))
+    patches, boxes = near[own], order[at]
+    meets = ((lo[patches] < end[boxes]) & (hi[patches] > first[boxes])).all(1)
+    return patches[meets], boxes[meets]
