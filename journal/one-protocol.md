@@ -16,7 +16,7 @@ Two parts work together only if they have one protocol number, and each names it
 | Rank 0, a tool or a gateway, and a gateway | `Denied`, which an old rank raises with its text | They greet with `Call`, which an old gateway can't decode. It hangs up before it reads the request |
 | Python client and gateway | `Unauthorized`, on which every release gives up at once | The client checks the release in `Session` |
 | Ranks and their agent | The node's folder in shared memory has the protocol in its name, so they never meet. Each looks for the other's live folder, in order to name it | The same |
-| Ranks of one job | The first collective of `attach` compares releases | It is a minimum, as the old first collective was, to which new ranks give more than any old one did. The new ranks raise, and the old ones may hang until the launcher ends the job |
+| Ranks of one job | The first collective of `attach` compares releases | It is a minimum, as the old first collective was, to which new ranks give more than any old one did. The new ranks print both versions and end the job |
 | A gateway and the keeper of a log's member | It doesn't refuse. The member's name in etcd holds the keeper's release, and the status lists another protocol as a problem | It isn't |
 
 HTTP and WebSocket clients are not checked, since their JSON is a documented interface.
@@ -52,7 +52,7 @@ A model that had not written the change mixed real processes of f1502234 with th
 
 | Find | Kind, and what it takes | Cause | From this change? | Now |
 |---|---|---|---|---|
-| A job of two releases hung, and printed nothing | A hang. Rank 0 is new and another is old: 6 of 6 jobs. With an old rank 0 and no run's folder, 2 of 2 hung on a false error | The check read only the lowest rank that had data, and new ranks always had some | Yes | The first minimum shows an old rank anywhere |
+| A job of two releases hung, and printed nothing | A hang. Rank 0 is new and another is old: 6 of 6 jobs. With an old rank 0 and no run's folder, 2 of 2 hung on a false error | The check read only the lowest rank that had data, and new ranks always had some | Yes | The first minimum shows an old rank anywhere, and the job ends. Our first fix only raised, and 10 of 10 jobs then hung after the message |
 | Old `livesteer log` processes served new gateways, while the status showed one version and no problem | Commands stop. The operator restarts every role but those. After 60 s the members' audit took format 6 for damage. With three old members the log lost its quorum. With one, it started over again and again, and the status never showed it | A running member's port is etcd's own, so nothing named the keeper's release | No, but the new format brought it out | The status names the member and both versions within seconds |
 | Rank 0 blamed `/dev/shm` when an old agent had started after it | A wrong cure. Roles start in any order | Only `attach` looked for an old agent | Yes | The warning names both versions |
 

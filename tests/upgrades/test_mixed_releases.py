@@ -91,8 +91,9 @@ def test_a_client_and_a_gateway_refuse_each_other(site, old, is_client_old):
 def test_ranks_of_two_releases_stop_at_their_start(site, old, old_rank, is_steered):
     program = (sys.executable, "-c", "import livesteer; from mpi4py import MPI; livesteer.attach(MPI.COMM_WORLD)")
     ranks = [("-n", 1, "env", *[f"PYTHONPATH={old['PYTHONPATH']}"] * (it == old_rank), *program) for it in (0, 1)]
-    site.start("job", "mpiexec", *ranks[0], ":", *ranks[1], env={"LIVESTEER_DIR": str(site.folder) * is_steered})
-    until(lambda: names_both(site.output("job")), "a rank to name both versions", 40)
+    env = {"LIVESTEER_DIR": str(site.folder) * is_steered}
+    code, said = site.call("mpiexec", *ranks[0], ":", *ranks[1], env=env, timeout_s=40)
+    assert code and names_both(said)
 
 
 def test_a_solver_names_an_old_agent_that_started_after_it(site, old):

@@ -37,6 +37,7 @@ from livesteer.model.entries import (
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.model.release import OURS, Release, refusal
 from livesteer.rank.collectives.comm import Communicator, from_first
+from livesteer.rank.collectives.failures import end_job
 from livesteer.rank.log.launched import check_launch
 from livesteer.rank.log.ledger import decode_command
 from livesteer.rank.log.revisions import RevisionSender
@@ -317,7 +318,8 @@ def _check_releases(comm: Communicator) -> None:
     """These are the first collectives in every release, since the later ones may differ between releases."""
     comm.minimum(least := np.array([comm.size + 1.0]))
     if least[0] <= comm.size:  # Releases that did not name themselves began with such a minimum too, of at most that.
-        raise UsageError(refusal("another rank", Release(), f"rank {comm.rank}"))
+        logger.critical("%s", refusal("another rank", Release(), f"rank {comm.rank}"))
+        end_job()  # Those ranks have gone on to another collective, and would wait there for ever.
     theirs = codec.decoder(Release).decode(comm.broadcast(codec.encode(OURS) if comm.rank == 0 else None, 0))
     _refuse_together(comm, refusal("rank 0", theirs, f"rank {comm.rank}"))
 
