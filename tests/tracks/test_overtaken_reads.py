@@ -17,7 +17,7 @@ from livesteer.tracks.windows import FORGOTTEN_MAX
 from tests.past.ponds import POND, leave_only_gateways, pour, reach, resume
 from tests.past.test_records import do, start
 from tests.simulator import test_tracks as tracks
-from tests.simulator.world import World
+from tests.simulator.world import Shape, World
 
 
 @contextmanager
@@ -166,3 +166,32 @@ def test_an_abandoned_attempts_final_map_does_not_stand_in_for_a_track_that_went
             leave_only_gateways(world)
         reply = tracks.read(user, "peak", last_kept=True, timeout=10)
         assert reply.attempt == 2 and reply.step + reply.steps_missed == last - 1
+
+
+def test_a_resume_that_overtakes_the_fetch_of_a_final_map_does_not_cut_it_short():
+    """The resumed ranks have that track too, but only up to their own step."""
+    take, waiting = Tracks._take, []
+
+    async def take_after_the_resume(self, caller, *args):
+        while world.roles["gateway0"].run_state.attempt == 1 or not world.is_whole():
+            waiting.append(caller)
+            await asyncio.sleep(0.01)
+        return await take(self, caller, *args)
+
+    async def forget(run):
+        return await (await run.forget("peak")).wait()
+
+    with World(Shape(toy=tracks.Sea)) as world:
+        user = tracks.begin(world, ["peak"])
+        world.run(1)
+        saved = world.job.checkpoints[-1]
+        world.run(2)
+        with patch.object(Tracks, "_take", take_after_the_resume):
+            end = user.call(forget).step
+            world.until(lambda: waiting, "no fetch")
+            world.job.kill()
+            world.launch(saved)
+            world.run(10)
+        leave_only_gateways(world)
+        tracks.check(reply := tracks.read(user, "peak"))
+        assert reply.forgotten and reply.step == end - 1

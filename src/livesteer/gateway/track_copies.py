@@ -129,13 +129,13 @@ class TrackCopies:
                 self._due_at[key] = self._clock() + wait_s
 
     async def _copy(self, order: Order, periods: float, is_final: bool) -> None:
-        run_state = self._run_state
+        run_state, attempt = self._run_state, self._run_state.attempt
         step = run_state.step if order.closed_step is None else order.closed_step
         step -= 0 if is_final else int(periods * PERIOD_S / (run_state.vitals.step_s or 1.0))
-        wanted = version_of(run_state.attempt, max(step, order.step + (not is_final)), is_final)
-        if await self._store.version(order, run_state.attempt) >= wanted:
+        wanted = version_of(attempt, max(step, order.step + (not is_final)), is_final)
+        if await self._store.version(order, attempt) >= wanted:
             return
-        sheet = await self._tracks.fetch(self._caller, order, api.Seen(), self._clock() + periods * _FETCH_S)
+        sheet = await self._tracks.fetch(self._caller, order, attempt, api.Seen(), self._clock() + periods * _FETCH_S)
         if sheet.missing:
             raise SteeringError(f"{sheet.missing[0].node or 'a node'} has not sent its share")
         step = sheet.account.step if order.closed_step is None else order.closed_step

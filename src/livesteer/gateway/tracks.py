@@ -85,8 +85,11 @@ class Tracks:
         while self._held:
             self._held.popitem()[1].cancel()
 
-    async def fetch(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> Sheet:
-        """With the commands in `seen`, and no older than the newest step that had been heard of at the call."""
+    async def fetch(self, caller: Caller, order: Order, attempt: int, seen: api.Seen, deadline: float) -> Sheet:
+        """With the commands in `seen`, and no older than the newest step that had been heard of at the call.
+
+        `attempt` has listed that `order`. Another may have the same track at an earlier step, or not yet forgotten.
+        """
         run_state = self._run_state
         wanted = seen.then(run_state.attempt, run_state.step, 0)
         wanted = wanted if order.closed_step is None else api.Seen(wanted.attempt)
@@ -99,7 +102,9 @@ class Tracks:
             self._make_room(samples := windows.samples_in(order))
             self._fetching += samples
             try:
-                return await self._store.mended(await self._fetch(caller, order, seen, deadline))
+                if (sheet := await self._fetch(caller, order, seen, deadline)).attempt != attempt:
+                    raise _NotKept(f"the run was resumed while the track {order.name!r} was being read; ask again")
+                return await self._store.mended(sheet)
             finally:
                 self._fetching -= samples
 
@@ -157,7 +162,7 @@ class Tracks:
         index = asked.order or (listed.index if listed and listed.kind == TRACK else None)
         for order in windows.kept_by_ranks(run_state.orders):
             if order.name == name and index in (None, order.index):
-                return await self.fetch(caller, order, seen, deadline)
+                return await self.fetch(caller, order, run_state.attempt, seen, deadline)
         names = ", ".join([it.name for it in run_state.orders.of(TRACK)]) or "none"
         which = f"{brief(name)} of order {asked.order}" if asked.order else brief(name)
         with contextlib.suppress(SteeringError):  # The stored maps can be read all the same.
