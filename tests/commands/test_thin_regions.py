@@ -2,6 +2,7 @@
 
 import sys
 import tracemalloc
+from functools import partial
 from itertools import count
 
 import numpy as np
@@ -261,3 +262,22 @@ def test_a_long_levee_takes_little_memory_and_few_calls_for_each_patch(side, is_
         sys.setprofile(None)
         tracemalloc.stop()
     assert peak_bytes < 6 * bed.nbytes and next(calls) < 10_000 + (40 if is_listed else 10) * len(corners)
+
+
+@pytest.mark.parametrize("as_box", [False, True])
+def test_a_levee_beside_an_unstructured_mesh_ends_alike_on_any_ranks(as_box):
+    """Two rows of squares are far apart, and it runs along the first one's shore."""
+    at = np.array([(x, y) for y in (0.0, 1.0, 8.0, 9.0) for x in range(21)])
+    cells = np.concatenate([np.arange(20), 42 + np.arange(20)])[:, None] + np.array([0, 1, 22, 21])
+
+    def declare(size, steering, rank):
+        mesh = steering.unstructured("land", domain=(0, 0, 20, 9), fields={"bed": Field(writable=True)})
+        used, own = np.unique(np.split(cells, size)[rank], return_inverse=True)
+        mesh.set_topology(at[used], own.reshape(-1, 4), ghost=np.zeros(own.size // 4, bool))
+        mesh["bed"] = partial(np.asarray, np.zeros(own.size // 4))
+        return mesh
+
+    box = [1, 1.1, 19, 1.2]
+    region = box if as_box else shapely.geometry.mapping(shapely.box(*box))
+    alone, apart = [Ranks(partial(declare, it), it).run("set", field="bed", value=1, region=region) for it in (1, 2)]
+    assert (alone.fate, alone.shortfall) == (apart.fate, apart.shortfall)

@@ -108,12 +108,13 @@ def _with_gaps(target: Target, field: str, region: Region, staged: Staged) -> St
 
     A rank may lack a cell's neighbours, so the centre's mirror images beyond the cell's edges stand for theirs.
     """
-    topology, sides = target.topology, np.ptp(np.reshape(region.bounds, (2, 2)), axis=0)
-    if target.rules < EXACT_FORMAT or not topology.meets(*region.bounds):
+    topology, (low, high) = target.topology, np.reshape(region.bounds, (2, 2))
+    if target.rules < EXACT_FORMAT or not len(topology.connectivity):
         return staged
-    if region.is_box and (sides >= 2 * topology.runs().radius).all():
+    reach = 2 * topology.runs().radius  # No link is longer, and one may end beyond this rank's cells.
+    if not topology.meets(*(low - reach), *(high + reach)):
         return staged
-    if (outline := Outline(region)).is_plump:
+    if (region.is_box and (high - low >= reach).all()) or (outline := Outline(region)).is_plump:
         return staged
     centres, (rows, sides) = topology.positions(False), _near(topology, outline, 2)
     rows, sides = rows[topology.owned[False][rows]], sides[topology.owned[False][rows]]
