@@ -23,15 +23,23 @@ Folding every `publish` into tracks was the other option. Replies that name one 
 
 ## `looking` at the last step
 
-The library can't tell `looking or last` from `looking` alone, since both read the property and then pass `last`.
+`looking or last` and `looking` alone both read the property and then pass `last`. Only what the solver calls in between can tell them apart.
 
 | Option | Verdict |
 |---|---|
 | Don't keep the step if `looking` was read as false | [The earlier rule](the-last-boundary.md). It punishes a correct solver, and Fortran doesn't define the order of operands at all |
-| Keep it if the solver has bound something since | A guess. A solver that only fills a buffer, or has had no regrid, makes no call. Not built |
-| **Passing `last` says that the objects are up to date** | Chosen. It is what the manual already asked for |
+| Passing `last` says that the objects are up to date | Built first. A solver that tested only `looking` then showed stale objects as its last step, with no word |
+| Keep it if the solver has set anything since | Gauges that are set at every step would vouch for a stale mesh. Not built |
+| Keep it if the solver has set every object since | Gauges that never move would cost the step. Not built |
+| **Keep it if the solver repeats what it does at a look** | Chosen |
 
-The price: a solver that tests only `looking`, against the manual, now shows stale objects at its last step, where it got a warning and no step.
+The rank notes which layouts and fields the solver sets between reading `looking` and `apply`. After a false answer at the last step, the solver must set all that it has ever set after a true one, and one of those must be something that it has never set after a false one. Otherwise it gets the earlier rule: a warning, and no last step.
+The ranks' verdicts ride in the reduction that `last` already has.
+
+So the order doesn't matter to a solver that sets its layouts whenever something is looking, as the manual describes. It still matters to one that only fills a buffer, or sets a layout only after a regrid.
+No rule can help that one, since its calls are exactly those of a solver that has left its objects stale. We chose the refusal over the wrong answer. `last or looking` always works, so the manual puts it first, and the checking mode warns if `looking` is read at the last step.
+
+The rule is still wrong for a solver that sets its layouts `if looking or last`, and fills their arrays only `if looking`.
 
 ## A checkpoint before `publish`
 
@@ -66,5 +74,26 @@ If one call ever ends a step, it can also be told that a checkpoint follows. The
 
 ## What stays open
 
-- A solver that passes no `last` still can't show its last step. Its trial in the fault campaign therefore keeps its excuse for `ended`, but only for an error that names the true last step and the cure.
+- A solver that passes no `last` still can't show its last step. The fault checks no longer excuse that, and the one test of such a solver states what it must be told.
 - A plain checkpoint that is older than the 2 GiB of newer files still loses a `duration`, and says so ([756](bugs/bug-756-resume-loses-a-tracks-steps.md)).
+- A solver that leaves some steps unpublished, and saves before `publish`, gets no gap for that step if it dies between the two calls. Its `every=3` records then shift by one. A file that says "not published" would settle it, but a checkpoint taken `together` would then need files too.
+- An earlier release's checkpoint from before `publish` still shifts such records by a step. Its tracks name the step as missed.
+
+## What a tester found
+
+A model that had not written the change tested it, and [reviewed its tests](review-steps-and-checkpoints.md).
+
+| Find | Kind | It takes | Cause | Caused by this change | State |
+|---|---|---|---|---|---|
+| Stale objects are shown as the last step | Wrong answer | `looking` with no `last` | `last` was taken on trust | Yes | Fixed, as above |
+| A client's missing argument ends the job | Ended job | A `noexcept` C++ handler | The library's exception could not pass | Yes | [Fixed](bugs/bug-720-longjmp-skips-destructors.md) |
+| A handler whose call failed is `applied` | Wrong outcome | `catch (...)` in a C++ handler | It swallowed that exception | Yes | Fixed likewise |
+| A fault trial failed on a `partial` outcome | A wrong check | A thin write to the nested mesh | Abacus's model lacked the new rule for gaps | No | Fixed in the model |
+| A step is lacking with no gap, in 3 trials | Differs from an unbroken run | Uneven publishing, an early checkpoint, and a death before `publish` | Nothing says whether a `publish` was to follow | In part: the last release guessed for tracks | Open, above |
+| Records shift, in 8 trials | Differs from an unbroken run | An early checkpoint of release f1502234 | It doesn't hold the fact | No | Open, above |
+
+What held:
+
+- **123 trials under MPI, at the default budget.** Each had two tracks, two records and patches that change rank. It saved before or after `publish`, with or without `together`, was killed or ended, and went on with 1 to 3 ranks in a resume, a branch or a restored backup. 111 were exact, 1 named its missed step, and 11 are the last two rows above.
+- **120 seeded simulator runs,** with three resumes each from early checkpoints, on flat and nested meshes and with one or three gateways. Every track was exact.
+- **Six Fortran programs** that were linked with a C++ file, and three in C, with each order of `looking` and `last`. None showed a stale step, and a failed call in a Fortran handler failed only its command. Clang was not tried.

@@ -29,7 +29,7 @@ An attempt that goes past their step raises, and refuses checkpoints from then o
 | When is an attempt refused that can't pass a closing? | In `attach`, or in the first `apply` beyond that step | In `apply`, with a warning in `attach`. A job that dies between `close()` and its checkpoint has only earlier checkpoints. If `attach` refused those, the only cure would be `skip`, which loses acked commands. Now a job that ends at that step repeats the closing exactly, and writes the missing checkpoint. The cost is the work of one that ignores the warning |
 | Must every closing stop an attempt? | All, or only those in which a command ran | Only those. A command that was rejected changed nothing, so it keeps its step and is passed |
 | How does a job end on a `"stop"` effect, which `apply` itself returns? | Let that effect seal the log; allow a second `apply` at the step; or take one more step | One more step. Sealing would end the steering of a solver that finishes its output interval first. A second `apply` gives the solver two turns where a replay gives one, which is bug 223 again |
-| What if `looking` was false at the last step? | Trust that the objects are up to date; raise; or keep the promise that this boundary won't use them | Keep the promise, and warn. [That was later reversed](steps-and-checkpoints.md#looking-at-the-last-step). The likeliest upgrade adds `last` and leaves the binding before `close()`, and trusting it would show an old layout as the last step. Raising would end a job just before its final checkpoint |
+| What if `looking` was false at the last step? | Trust that the objects are up to date; raise; or keep the promise that this boundary won't use them | Keep the promise, and warn. [That was later refined](steps-and-checkpoints.md#looking-at-the-last-step). The likeliest upgrade adds `last` and leaves the binding before `close()`, and trusting it would show an old layout as the last step. Raising would end a job just before its final checkpoint |
 
 ## What we had not expected
 

@@ -1,6 +1,6 @@
 # Bug 1414: a checkpoint between `apply` and `publish` shifts some records, or hides their step
 
-State: fixed
+State: partly fixed
 
 It is the rest of [bug 1410](bug-1410-checkpoint-before-publish-hides-a-step.md), which a model found on real processes. Release cdf9a99a has it too.
 
@@ -11,6 +11,7 @@ It is the rest of [bug 1410](bug-1410-checkpoint-before-publish-hides-a-step.md)
 **Tried.** It guessed that from the last two published steps, as tracks do, and the resume counted the step. That was undone. A solver that published at gaps of 3 and 4 steps got a false gap, an alarm that had missed a step, and shifted records, with no step lost.
 
 **Fix.** The checkpoint says that its step is unpublished, and [the `publish` that follows completes it](../steps-and-checkpoints.md#a-checkpoint-before-publish). If none followed, every record counts the step as missed, provided that the solver had published all others.
+The rest [stays open](../steps-and-checkpoints.md#what-stays-open): a solver that leaves steps unpublished and dies between the two calls, and an earlier release's checkpoint.
 
 **Test.** `tests/past/test_early_checkpoints.py`, and `test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named`, in `tests/past/test_resumed_readings.py`.
 

@@ -11,5 +11,5 @@ Only a copy at every `publish` would serve both, which the budget can't pay for.
 
 The manual's own loop [used to pass no `last`](../steps-and-checkpoints.md). It now does, and `LIVESTEER_CHECK=1` fails a solver that doesn't.
 
-**Test.** `test_its_replies_need_no_excuse_after_its_last_step`, in `tests/faults/test_abacus.py`, judges a real trial by the old checks, and is expected to fail. The campaign keeps the excuse, so that other violations of that trial can be seen, but only for an error that names the true last step and the cure.
+**Test.** `test_its_replies_need_no_excuse_after_its_last_step`, in `tests/faults/test_abacus.py`, judges a real trial by the old checks, and is expected to fail. The checks themselves excuse nothing, and every solver of the campaign passes `last`. That test's file sets aside the errors that name the true last step and the cure, so that other violations of its trial can be seen.
 The same trial with `last` needs no excuse, and `tests/rank/boundary/test_manuals_loop.py` reads the last step of the manual's loop.

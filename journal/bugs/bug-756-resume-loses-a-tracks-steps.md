@@ -21,6 +21,7 @@ The shares of up to 4,096 checkpoints are now kept, where it was 256, within the
 
 `checkpoint(together=True)`, a last checkpoint and a run of one rank put the tracks in the checkpoint itself, and have none of these. The manual and the examples now save that way, in Python, C and Fortran.
 [It can't be the default](../steps-and-checkpoints.md#why-tracks-dont-always-travel-in-the-checkpoint), since a solver that saves on one rank would hang.
+It is the manual's contract "Saving together", and `LIVESTEER_CHECK=1` warns of any other checkpoint on several ranks.
 
 **Test.** `tests/tracks/test_mending.py`. Its `test_a_duration_survives_a_resume_from_an_old_checkpoint` passes with `together`. Without, it is an expected failure, as is `test_a_checkpoint_on_one_rank_keeps_a_track`.
 
