@@ -68,6 +68,7 @@ A model that had not written the mode ran about 130 small sound solvers under it
 
 The first three came with the mode. A bound that leaves out a NaN still raises, rightly, since a maximum must count those cells. The manual now says so.
 Shared arrays of seven types, in five layouts and with three kinds of ghosts, gave no false alarm. Nor did vector points with ghosts, vertex fields, setters, nested meshes, or handlers that declare, delete or regrid.
+The 719 tests of objects, bindings and publishing that fitted in five minutes were also run with the mode on, and 30 failed. A look at each kind found a solver that breaks a contract, mostly on purpose or by passing no `last`.
 
 ## Cost
 
