@@ -32,3 +32,21 @@ The arrays stay in shared memory afterwards, so the guard that gives a forked ch
 We expected this to delete code, and it added 74 lines, most of them in readers. Our first draft also forgot that a frame's form gave the buffer's whole size, which a copy need not have. It now gives the array's.
 
 **Test.** `tests/rank/publishing/test_registered_memory.py`, and `tests/bulk/test_edited_fields.py` on real processes.
+
+## What a tester found
+
+A model that had not written the change tested it on real processes. Each step's frame had a copy of the bed as a witness, and the solver edited the bed at most steps, in rows or whole.
+
+**A gather was torn, and looked whole.** This is a wrong answer, and this change caused it. It takes two edits of a lent static field after the gathered step: one of some rows, and another while the agent prepares the gather.
+The agent undoes the first in a private copy. The second moved the array during that copy, so the copy got the solver's later values, and following the move afterwards could not mend it. The agent now copies again if the array has moved.
+
+Undisturbed agents never showed it. So we stopped the agent for 5 to 40 ms at a time, for two minutes:
+
+| Wrong replies | Before | After |
+|---|---|---|
+| Gathers of a mesh, points and an unstructured mesh | 5 of 1,396 | 0 of 1,436 |
+| Streams, and stores that nodes wrote | 0 of 210 | 0 of 213 |
+| Quick and slow views | 0 of 6,488 | 0 of 6,796 |
+
+**What held.** Those runs ended with `close()` and writes to every array while clients still read. A forked child's writes after `close()` did not reach the parent.
+With room for three arrays of 16 MB and no more, the last step lost one field at `close()` and said so, where f1502234 kept it. We left that, since the only other way is to change the array's pages.

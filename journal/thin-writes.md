@@ -19,7 +19,7 @@ A write by centres has to say when part of its shape got no cell, though every p
 | The shape passes between two neighbouring centres, and holds neither | That is just where water gets through. But any corner can do it |
 | **The same, and the part that it cuts off is long** | Chosen |
 
-The outline crosses such a link twice, and the shorter way round between the two crossings measures the part that is cut off. It counts if that is over a third of the ring, kept between 3 and 8 cells.
+The outline crosses such a link twice, and the shorter way round between the two crossings measures the part that is cut off. At first it counted if that was over a third of the ring, kept between 3 and 8 cells, and the numbers here are for that. [A tester's criterion](#what-a-tester-found) has replaced it.
 It depends only on the command and the geometry, so the outcome is the same on any number of ranks.
 
 | Shape, at random places and angles | `partial` |
@@ -39,7 +39,7 @@ A levee that is narrower than a cell has no gap if it runs near enough to a diag
 A marked write takes up to three more reductions, which tell whether a finer patch covers the gap, and whether the write has missed altogether. A rank alone would have called a missed write `partial`.
 A gateway doesn't know an unstructured mesh's cells, so there each rank looks, with a centre's mirror images in place of neighbours that it may lack. A long thin region that misses everything is then `partial`.
 
-| Cost, on one core of a busy machine, best of seven | Before | First version | Now |
+| Cost, on one core of a busy machine, best of seven | Before | First version | Second |
 |---|---|---|---|
 | A gateway, for a disc of 64 sides on four levels | 0 | 12 ms | 1.5 ms |
 | A rank with a million triangles: a box of 40 by 40 cells | 0.4 ms | 0.5 ms | 0.5 ms |
@@ -61,3 +61,49 @@ On a nested mesh, a coarse cell under a finer patch may be stale, and no view sh
 No saved face or vertex stands for a coarser one, so such a value is left alone, and the outcome is `partial`.
 
 Commands of format 5 and earlier keep the old behaviour in all three. **Tests:** `tests/commands/test_thin_regions.py` and `test_against_a_model.py`.
+
+## What a tester found
+
+A model that had not written the change tested it. This round's change caused every find.
+
+| Find | What it takes | Cause | Before | Now | f1502234 |
+|---|---|---|---|---|---|
+| A levee with `max` could exhaust a rank's memory | The manual's example, along the diagonal of one patch of 2048 by 2048 cells | Every cell in its bounds was compared with the outline, which is now followed row by row | 2,010 MiB, 2.1 s | 162 MiB, 0.18 s | 65 MiB, 0.05 s |
+| A `set` along it stalled the step | 16,384 patches on a rank | Each gap was compared with each patch | 4.2 s | 0.4 s | 0.18 s |
+| So did a gather that was put back | 12,288 nested patches, half of whose finer ones had gone | Each patch was compared with all finer ones, and ranks pooled those however small the region | 3.6 s | 0.5 s | 0.09 s |
+| The outcome depended on the ranks, which stops a resume | A thin region just beyond a rank's unstructured cells | A rank that the region missed did not look, though its mirrored centres reach further | `partial` on one rank, `missed` on two | `partial` | `missed` |
+
+The first column of times was taken on a busier machine, which accounts for a factor of about 1.6.
+
+**A simpler criterion.** A tip differs from a levee in its shape, and not in its size. So the outline that a gap cuts off must now be over six times the region's width at the gap, and over three cells.
+No corner of 20° or more does that. These are the shares that are `partial`, among up to 400 random placements that hold a centre:
+
+| Shape, in cells | A third of the ring | Six widths (chosen) | Eight widths |
+|---|---|---|---|
+| Triangles within 4, with no angle under 20° | 2.3% | 0 | 0 |
+| Within 10 | 0.5% | 0 | 0 |
+| Jagged coasts of 200 or 1,000 corners | 0 | 0 | 0 |
+| Five random corners on a circle, which may be a sliver | 1.8% | 2.8% | 2.3% |
+| A levee of 4 by 0.5 | 50% | 38% | 9% |
+| 6 by 0.5 | 65% | 81% | 63% |
+| 10 by 0.5 | 79% | 90% | 87% |
+| 60 by 0.5 | 99.5% | 99.5% | 99.5% |
+
+That ratio depends on no mesh. So an outline that keeps away from its own middle, such as a disc or a square, can have no gap, and nobody looks for one.
+
+| Cost | f1502234 | Now |
+|---|---|---|
+| A rank, for a box of 24 by 24 cells | 54 to 58 µs, and 270 calls | 57 to 59 µs, and 274 calls |
+| A gateway's look at a disc, on four levels | 0 | 0.1 ms |
+| The same with a quarter cut out, 400 cells across | 0 | 2.8 ms |
+| A rank with a million triangles, for a disc over most of them | 17 ms | 18 ms |
+| The same with a quarter cut out | 16 ms | 88 ms |
+
+We found no rule that is as exact in much less code. Asking whether a region is anywhere narrower than a cell would let the gateway decide from the shape alone.
+But it would call a sound levee along a row of centres `partial`, and only the ranks know which cells are there. We did not build it.
+
+**What held.** 592 scatters with `max` reached exactly Shapely's cells, on staggered and nested meshes with ratios of 2 to 4 and cells up to 3,000 times as long as wide. As many sets ended alike on one rank and on three.
+A run of f1502234 with 32 such commands resumed on 3, 1 and 4 ranks with the same sums, and took 32 more each time.
+
+**What is left.** Both were seen once among those sets, with cells 30 times as long as wide. A levee with a hole was `applied`, and one that is 1.3 cells wide was `partial`. We did not trace either.
+Lengths are measured in the mesh's units, so a levee across such cells counts as short.
