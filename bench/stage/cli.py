@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+from msgspec.structs import replace
 
 from bench import report
 from bench.desk import fresh_seed
@@ -24,8 +25,9 @@ from bench.stage.reports import Reports
 from bench.stage.script import USUAL_FAULTS, Run, Script
 from bench.turns import following
 from bench.workload import Load
+from livesteer.launch.folder import write_json
 from livesteer.launch.hosts import expand_hosts
-from livesteer.model.cluster import load_cluster
+from livesteer.model.cluster import FILE_NAME, load_cluster
 
 WARM_UP_S = 2.0
 
@@ -81,6 +83,8 @@ def _play(script: Script, number: int, index: int, folder: Path, data: Path, out
     """Each run begins from a new copy of the folder, and so with an empty log."""
     data = Path(tempfile.mkdtemp(prefix=f"run{number}-", dir=data)).resolve()
     shutil.copytree(folder, data / "run")
+    # Otherwise a lone gateway would take the log over from the first folder, and the next run's copy would be stale.
+    write_json(data / "run" / FILE_NAME, replace(script.cluster, written_in=""))
     machine, run = Machine(script, number, index, data, out), script.runs[number]
     if machine.host != script.client[0]:
         machine.serve()

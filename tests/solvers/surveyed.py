@@ -1,6 +1,6 @@
-"""A solver whose handler reads the file that its argument names. It ends at the step after that command."""
+"""Its command reads a file. It saves a checkpoint at step 2, resumes from it if it is there, and ends on request."""
 
-import itertools
+import json
 import sys
 import time
 from pathlib import Path
@@ -9,20 +9,31 @@ import numpy as np
 
 import livesteer
 
-with livesteer.attach() as steering:
-    bed, effects = np.zeros((4, 4)), frozenset()
-    pond = steering.mesh("pond", domain=(0, 0, 4, 4), cells=(4, 4), fields={"bed": "m"})
-    pond.set_layout(0, (0, 0), (4, 4))
-    pond["bed"] = lambda: bed
+folder = Path(sys.argv[1])
+saved = folder / "checkpoint"
+steering = livesteer.attach(resume=saved.read_bytes() if saved.exists() else None)
+if "clearing" in sys.argv or ("guarded" in sys.argv and steering.step < 0):
+    steering.delete("water")
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": livesteer.Field("m", writable=True)})
+water.set_layout(0, (0, 0), (4, 4))
+level = np.zeros((4, 4))
+water["level"] = lambda: level
 
-    @pond.command
-    def load(target):
-        target.edit("bed")[...] = float(Path(sys.argv[1]).read_text())
 
-    for step in itertools.count(1):
-        time.sleep(0.01)
-        is_last = bool(effects)
-        effects = steering.apply(step, float(step), last=is_last)
-        steering.publish(step, float(step))
-        if is_last:
-            break
+@water.command
+def load(target):
+    target.edit("level")[...] += float((folder / "survey").read_text())
+
+
+end, last, step = folder / "end", False, max(steering.step, 0)
+while not last:
+    time.sleep(0.01)
+    step += 1
+    last = end.exists() and step >= int(end.read_text())
+    steering.agree(1.0)
+    steering.apply(step, float(step), last=last)
+    steering.publish(step, float(step))
+    if step == 2:
+        saved.write_bytes(steering.checkpoint())
+steering.close()
+print(json.dumps({"level": level.max()}))

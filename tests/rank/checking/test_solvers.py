@@ -128,7 +128,7 @@ def test_a_handler_in_c_that_writes_with_no_edit(start_cluster, tmp_path):
 @pytest.mark.parametrize(("survey", "revise"), [("7", ""), ("9", ""), ("9", "1")])
 def test_a_handler_that_writes_otherwise_in_a_resume(start_cluster, tmp_path, monkeypatch, survey, revise):
     (path := tmp_path / "survey.txt").write_text("7")
-    solver = [sys.executable, str(SOLVERS / "surveyed.py"), str(path)]
+    solver = [sys.executable, str(SOLVERS / "file_reading.py"), str(path)]
     with subprocess.Popen(["livesteer", "run", "--", *solver], cwd=tmp_path) as first:
         with wait_until(lambda: connected(tmp_path / "run")) as client:
             client["pond"].command("load")
