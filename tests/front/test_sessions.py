@@ -11,6 +11,7 @@ import pytest
 from livesteer import Unavailable
 from livesteer.cli.console import console_link
 from livesteer.front import sessions, tokens
+from livesteer.launch.folder import issue_owner_token
 from tests.front.fake import serving
 from tests.system.support import LIVESTEER
 
@@ -85,3 +86,33 @@ def test_no_secret_is_printed_into_a_file_that_others_can_read(start_cluster, tm
     assert (done.returncode == 0) == is_printed
     assert ("others can read" in output.read_text()) != is_printed
     assert ("ls_" in output.read_text() or "lst_" in output.read_text()) == is_printed
+
+
+async def sign_out(url: str, *ended: dict) -> int:
+    receipts = [it["receipt"] for it in ended]
+    async with aiohttp.ClientSession() as web, web.post(f"{url}/sign-out", json=receipts) as answer:
+        return answer.status
+
+
+async def test_one_tokens_many_sign_outs_keep_nobody_else_from_signing_out(served):
+    url, watcher = served.url, tokens.issue(served.folder, "ben", False)
+    for _ in range(10):
+        ended = [await log_in(url, watcher) for _ in range(100)]
+        assert await sign_out(url, *ended) == 204
+    extra, other = await log_in(url, watcher), await log_in(url, served.token)
+    assert await sign_out(url, extra, other) == 400  # They share a browser.
+    assert "signed out" in (await log_in(url, other["key"]))["message"]
+    assert await sign_out(url, *ended, await log_in(url, served.token)) == 204
+    tokens.revoke(served.folder, "ben")  # This is the refusal's advice.
+    served.front.connections.keyring.refresh(30)
+    assert await sign_out(url, extra) == 204
+    assert len(served.front.connections.keyring.banned) == 1002
+
+
+async def test_a_folders_next_run_keeps_its_revoked_tokens_and_not_its_ended_sessions(served):
+    session = (await log_in(served.url, served.token))["receipt"].partition(".")[0]
+    tokens.revoke_digests(served.folder, [session, digest := tokens.digest_of(served.token)])
+    issue_owner_token(served.folder, resumed=True)
+    assert set(tokens.revoked_digests(served.folder)) == {session, digest}
+    issue_owner_token(served.folder, resumed=False)
+    assert digest in (revoked := tokens.revoked_digests(served.folder)) and session not in revoked

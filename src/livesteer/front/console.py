@@ -6,6 +6,7 @@ It also ends sessions, and sends a browser that has come through a tunnel to HTT
 from __future__ import annotations
 
 import asyncio
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -16,6 +17,7 @@ from aiohttp.typedefs import Handler
 from msgspec import Meta, Struct
 
 from livesteer.front import http, text
+from livesteer.front.tokens import ID_CHARS
 from livesteer.gateway import Gateway
 from livesteer.model import series
 from livesteer.model.errors import BadRequest, Unauthorized
@@ -24,7 +26,8 @@ from livesteer.wire.public import is_loopback
 FILE_BYTES_MAX = 4 << 20
 FILE_LINES_MAX = 120_000
 SAMPLES_MAX = 1 << 19
-REVOKED_MAX = 10_000  # The log keeps every signed-out session, and even a watcher can make them.
+# One record of the log lists every signed-out session, and even a watcher can make them. So each token has a share.
+TOKENS_ENDED_MAX, ENDED_MAX = 1000, 20_000
 _RECEIPTS_BYTES_MAX = 16 << 10
 _INLINE_POINTS_MAX = 2000  # A longer series is stored as an upload.
 _MOVED = "secured"  # A request that comes in the clear even after the redirect has passed a proxy that ends TLS.
@@ -74,12 +77,16 @@ class ConsoleRoutes:
         if not 0 < (request.content_length or 0) <= _RECEIPTS_BYTES_MAX:
             raise BadRequest(f"the body must state its length, of 1 to {_RECEIPTS_BYTES_MAX} bytes")
         ended = connections.sessions.named_by(await http.read_body(request, list[str], "a list of receipts") or [])
-        if ended and len(connections.keyring.banned) >= REVOKED_MAX:
-            raise BadRequest("the run can't list any more ended sessions; have its owner revoke your token")
-        if fresh := ended - connections.keyring.banned:
-            connections.keyring.ban(fresh)
+        keyring = connections.keyring
+        fresh = ended - keyring.banned
+        listed = Counter(it[:ID_CHARS] for it in keyring.banned) if fresh else Counter()
+        unlisted = {it for it in fresh if listed[it[:ID_CHARS]] >= TOKENS_ENDED_MAX or listed.total() >= ENDED_MAX}
+        if fresh - unlisted:
+            keyring.ban(fresh - unlisted)
             connections.sweep()  # This closes the sessions' connections.
-        await log.revoke(ended)
+        await log.revoke(ended - unlisted)
+        if ids := {it[:ID_CHARS] for it in unlisted} & {it.id for it in keyring.permits.values()}:
+            raise BadRequest(f"the run can't list any more ended sessions; have its owner revoke token {min(ids)}")
         return web.Response(status=204)
 
     async def _series(self, request: web.Request) -> web.StreamResponse:

@@ -8,8 +8,8 @@
   A page that was given a token over HTTPS keeps a key that is signed with the run's secret, and so outlasts the job.
 - A receipt lets a browser end its session, and nothing else. So the browser may keep it after signing out.
 
-Each has the rights of the token that it came from, and ends when that is revoked. A session has a random name, of the
-form of a token's digest. Its key, and the tickets and tile addresses that it asks for, carry that name. Signing out
+Each has the rights of the token that it came from, and ends when that is revoked. A session's name is that token's id
+and some random digits. Its key, and the tickets and tile addresses that it asks for, carry that name. Signing out
 revokes the name as a token is revoked, so that it holds at every gateway and after a restart (see `revocations`).
 """
 
@@ -61,8 +61,9 @@ def port_secret() -> bytes:
     return secrets.token_bytes(32)
 
 
-def new_session() -> str:
-    return secrets.token_hex(32)
+def new_session(permit: Permit) -> str:
+    """It is short, since the log lists all that have ended. It is no secret, since whatever carries it is signed."""
+    return permit.id + secrets.token_hex(6)
 
 
 def _signed(text: str, secret: bytes) -> str:
@@ -96,7 +97,7 @@ class Sessions:
         if len(own) >= TICKETS_MAX:
             del self._tickets[own[0]]
         ticket = TICKET_PREFIX + secrets.token_urlsafe(24)
-        self._tickets[digest_of(ticket)] = _Grant(Holder(permit.digest, session or new_session()), now + TICKET_S)
+        self._tickets[digest_of(ticket)] = _Grant(Holder(permit.digest, session or new_session(permit)), now + TICKET_S)
         return ticket
 
     def holder_of(self, secret: str) -> Holder:

@@ -161,14 +161,22 @@ def revoke(folder: str | Path, who: str) -> list[Permit]:
 def revoke_digests(folder: str | Path, digests: Iterable[str]) -> list[str]:
     """Also those of tokens that the folder has yet to be given. Returns all that are revoked there."""
     home = Path(folder) / FOLDER_NAME
-    for digest in set(filter(str.isalnum, digests)) - _digests(home, REVOKED):
+    for digest in (fresh := set(filter(str.isalnum, digests)) - _digests(home, REVOKED)):
         try:
             os.rename(home / f"{digest}.json", home / f"{digest}{REVOKED}")  # which works on a full disk
             _spoil_links(home, digest)
         except FileNotFoundError:
             (home / f"{digest}{REVOKED}").touch(0o600)
+    if fresh:
         sync_folder(home)
     return revoked_digests(folder)
+
+
+def forget_sessions(folder: str | Path) -> None:
+    """For a new run, which takes no key of an earlier one. Each run's log keeps its own signed-out sessions."""
+    for name in revoked_digests(folder):
+        if len(name) < len(digest_of("")):
+            (Path(folder) / FOLDER_NAME / f"{name}{REVOKED}").unlink(missing_ok=True)
 
 
 def _spoil_links(home: Path, digest: str) -> None:

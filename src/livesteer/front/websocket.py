@@ -115,7 +115,8 @@ class Browser(Exchange):
     def welcome(self, id: int) -> Session:
         connection, issuer = self.connection, self.all.sessions
         assert connection.permit is not None
-        has_token, connection.session = not connection.session, connection.session or sessions.new_session()
+        has_token = not connection.session
+        connection.session = connection.session or sessions.new_session(connection.permit)
         holder = sessions.Holder(connection.permit.digest, connection.session)
         return Session(
             **msgspec.structs.asdict(super().welcome(id)),

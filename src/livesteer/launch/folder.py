@@ -17,6 +17,7 @@ import msgspec
 from livesteer.front.tokens import (
     Permit,
     digest_of,
+    forget_sessions,
     is_put_back,
     issue,
     mark,
@@ -117,6 +118,7 @@ def issue_owner_token(folder: Path, resumed: bool) -> str:
     """
     if not resumed:
         revoke(folder, OWNER)
+        forget_sessions(folder)
     _revoke_printed(folder)
     with suppress(UsageError):  # There has been no run here.
         if (last := load_cluster(folder)).home == folder.stat().st_ino:
