@@ -68,3 +68,42 @@ A model had seen that in 2 of 15 trials, once at the first step after the checkp
 | The simulator at f1502234, in random shapes | 120 | 0 |
 
 All of those solvers save after `publish`. One that saved before it got [bug 1414](bugs/bug-1414-early-checkpoint-shifts-records.md), which moves a record with `every` by a step from the checkpoint on, and so looks like this. The budget also leaves out a record's steps on a busy host, and names them as a gap.
+
+## What a tester found
+
+A model that had not written the change tested it on real processes at the default budget, and in the simulator. Each fix has a test that failed without it.
+
+| Find | Kind | What it takes | Cause | From this change? |
+|---|---|---|---|---|
+| A forgotten track's stored map lacked its last steps, up to 45 of them, and looked whole for good | Wrong answer | The job dies just after a `forget`, and is resumed from before it while a gateway is fetching the map | The fetch went on with the new attempt's ranks, and labelled their unfinished track with the old attempt's order. A fetch now belongs to the attempt that listed the order | No. f1502234 fails the same test |
+| Final maps that waited on a node were removed from it | Loss, named | Its agent is stopped in good order, and the ranks end before it is back | Whoever left a node's folder last removed it. The folder now stays while it holds such a map, until a later run sweeps it | Partly. The old `forget` would have been refused |
+| The status listed nothing unsaved while a final map was only on the nodes, so `livesteer run` would exit with 0 and remove it | Loss, silent | The ranks let a track go and end while a gateway's question about offers is slow or fails | Only known offers counted. An unanswered question now counts too | Yes |
+| `series(attempt=0)` dropped the client's connection again and again until its timeout | Bad input | A mistake | The client sent a number that the message's type forbids. It now refuses it | `order=0` did the same before |
+| Two messages misled: "lacks it lacks the confirmed command", and "the status says why" of a map that the status didn't list | Wording | Plain use | | Yes |
+
+The first find came from a new seeded test, `tests/tracks/test_forgotten_among_faults.py`, in 6 or more of its first 60 seeds. The older random test checked that each reply was true of its own step, and such a map is. The new one also demands the step before the `forget`, and makes the ranks let go, so that the stored map is the one that is read.
+A map that f1502234 cut short in this way stays so. Its `step` shows that, but no reader can tell it from that of a solver which leaves steps unpublished.
+
+| What held | Trials |
+|---|---|
+| Simulator: every forgotten track is exact after kills and resumes | 100 seeds, after the fixes |
+| The same with freezes, cuts, clean ends and readers in mid-run, and then read from the gateways alone | 80 seeds |
+| Simulator: a record has no gap, and an alarm no missed step, after outages and resumes on random nodes | 80 seeds. With agents frozen for long, 53 had named gaps, as the manual says |
+| Real: 40 tracks forgotten while an agent is down, then a resume, a restart of all gateways or the run's end | 5 runs, with one gateway or three |
+| Real: three attempts on different nodes while both stations are down, once with a late node | 2 runs, with no gap in the end |
+| Real: a command that `close()` applied, a resume that ends early, a skip, and `series(attempt=)` | 2 runs, with one gateway and three |
+| Real: `livesteer run` exits with 0 and leaves whole maps, with a user who steers to the end, 64 tracks forgotten at the end, or two of 9 million samples | 6 runs |
+| Real: a run that f1502234 stored, read and then resumed three times | 2 runs |
+
+The stated limit is real. A resume that left out the node whose agent was down raised for the maps that the ranks had let go, and read the others exactly. The status doesn't list an earlier attempt's map, since the run could then never count as saved.
+
+**The branch's lacking step** has a likely cause now. Each trial branched a live run from its newest checkpoint, with records of every step, every third step and by time.
+
+| Checkpoint | Branches that lacked a step, at f1502234 | Now |
+|---|---|---|
+| Between `apply` and `publish` | 5 of 5 | 0 of 5 |
+| After `publish`, with steps of 20 ms or 4 ms | 0 of 10 | 0 of 10 |
+
+In all five, the record of every third step lacked its due steps from the checkpoint on, and listed no gap. That is bug 1414. The first report's script is lost, so we can't prove that it was the same.
+
+**An action after its alarm's `forget`.** A checker of records once flagged that in a resume with skips. The code is right: the limit was passed while the alarm was in force, and a live run would have acted in time. To drop the action would make the result depend on a gateway's delay. `tests/past/test_what_ifs.py` demands it of resumes. The manual said so only of branches, and now says it of resumes too.
