@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be impossible, 8 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 862: 785 fixed, 48 partly fixed, 3 open, 20 shown to be impossible, 6 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -16,7 +16,6 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [121](bug-121-plain-http-gives-token-to-port-holder.md) | partly fixed | Plain HTTP gave a token to whoever held the port, or to the network |
 | [140](bug-140-nested-windows-and-reductions-refused.md) | partly fixed | Nested windows within the limits failed, and reductions are refused at 50,000 boxes |
 | [148](bug-148-set-up-fails-among-many-starts.md) | shown to be impossible | With many clusters starting at once, a test's set-up failed twice |
-| [153](bug-153-schedules-ignore-budget.md) | partly fixed | Schedules added 41 to 74%, and their debt blocked `cancel` |
 | [157](bug-157-binding-and-copies-free.md) | partly fixed | Binding, declaring and static copies were not charged |
 | [163](bug-163-commands-time-out-with-drift.md) | partly fixed | With no `agree`, commands outwaited their timeout |
 | [164](bug-164-short-steps-exceed-when-idle.md) | partly fixed | Very short steps exceed 5% when idle |
@@ -29,29 +28,22 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
 | [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
-| [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
 | [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
-| [497](bug-497-index-differs-after-a-skip.md) | partly fixed | After a skip, a replay gives an action another `steering.index` |
-| [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [532](bug-532-lone-checkpoint-after-vouching.md) | partly fixed | After `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message |
 | [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
 | [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
-| [700](bug-700-setter-drops-edits.md) | partly fixed | With a setter, a handler's write was dropped or undone |
 | [708](bug-708-scatter-edges-unchecked.md) | partly fixed | A scatter's integral was not checked along a polygon, or in a part of its array |
-| [711](bug-711-reaction-beyond-per-step.md) | partly fixed | A reaction ran more often than `per_step` |
 | [717](bug-717-resume-a-deletion-behind.md) | partly fixed | A resume between two cycles wrote to the wrong object |
 | [719](bug-719-slow-rank-taken-for-stuck.md) | shown to be impossible | A handler's error ends the job if another rank is only slow |
-| [720](bug-720-longjmp-skips-destructors.md) | open | A call that fails in a C++ callback skips its destructors |
 | [745](bug-745-last-steps-lacking-unnamed.md) | partly fixed | Series and alarms didn't name the last steps that they lacked |
 | [756](bug-756-resume-loses-a-tracks-steps.md) | partly fixed | A resume lost a track's earlier steps |
 | [762](bug-762-resume-from-text-checkpoint-refused.md) | partly fixed | A resume from a text checkpoint is stopped at a write by id |
 | [799](bug-799-voter-lost-while-another-rejoins.md) | partly fixed | Acks stop for many seconds if a log member is lost while another rejoins |
 | [802](bug-802-one-disk-and-live-backups.md) | shown to be impossible | Commands are lost with a lone log's disk, or by restoring an older backup |
-| [805](bug-805-whole-log-called-doubtful.md) | partly fixed | A whole log in a shared folder was called doubtful after a move |
 | [810](bug-810-tend-waits-for-ever-for-a-lost-node.md) | partly fixed | `tend` waits for ever for a lost node |
 | [811](bug-811-correcting-a-move-is-refused.md) | shown to be impossible | Correcting a move is refused |
 | [832](bug-832-false-ghost-flags-spoil-sums.md) | partly fixed | False ghost flags spoil sums on an unstructured mesh |
@@ -61,12 +53,10 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [875](bug-875-untold-gateway-takes-a-revoked-token.md) | shown to be impossible | A gateway that couldn't be told takes a revoked token |
 | [876](bug-876-tile-addresses-and-folders-are-secrets.md) | shown to be impossible | A tile address and the run's folder give their rights to whoever has them |
 | [883](bug-883-sign-out-misses-other-addresses.md) | shown to be impossible | **Sign out** leaves tabs at another gateway signed in |
-| [902](bug-902-nonfinite-counts-parts.md) | partly fixed | `nonfinite` counted one NaN twice on a face, and four times on a vertex |
 | [911](bug-911-needless-moves-when-all-are-slow.md) | partly fixed | Agents and clients moved though all ways were equally slow |
 | [940](bug-940-stock-writes-overrun-uneven-ranks.md) | partly fixed | Stock writes pass the budget if uneven ranks never call `agree` |
 | [942](bug-942-one-gauge-overruns-short-steps.md) | partly fixed | One gauge passes the budget at steps of 2 ms |
 | [943](bug-943-a-stop-is-charged-to-steering.md) | partly fixed | The time for which a node is stopped is charged to steering |
-| [945](bug-945-empty-gather-loses-its-components.md) | partly fixed | An empty gather of a vector field has the shape (0,) |
 | [947](bug-947-a-large-array-holds-up-later-commands.md) | partly fixed | One large array holds up everybody's later commands |
 | [955](bug-955-stateless-requests-mix-steps.md) | shown to be impossible | Plain HTTP can show an older step on a new connection, and a GIS's cache can mix tiles' steps |
 | [976](bug-976-tabs-at-two-gateways-reorder.md) | shown to be impossible | Commands from tabs at two gateways can apply in reverse |
@@ -78,30 +68,18 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [1035](bug-1035-early-query-is-billed-twice.md) | open | Some of a subscription's updates are paid for twice |
 | [1072](bug-1072-a-series-stops-alarms.md) | partly fixed | Following a series stopped alarms and tracks |
 | [1090](bug-1090-write-to-a-kept-copy.md) | partly fixed | A write to a copy that the solver keeps was `applied`, and lost |
-| [1091](bug-1091-http-repeat-applies-in-the-next-run.md) | partly fixed | An HTTP command that was being repeated applied in the folder's next run |
 | [1092](bug-1092-equal-command-under-a-reused-name.md) | shown to be impossible | A second, equal command under a name that recurs is taken for a repeat |
 | [1094](bug-1094-resume-compares-no-values.md) | shown to be impossible | A handler that succeeds again with other results gives another past |
 | [1095](bug-1095-closing-with-no-checkpoint.md) | shown to be impossible | No resume can pass a closing whose checkpoint was never written |
 | [1230](bug-1230-writes-take-the-queries-budget.md) | partly fixed | Each write's reduction took the standard load's margin |
-| [1231](bug-1231-two-freezes-reject-actions.md) | partly fixed | Two freezes inside a scheduled handler got its later actions rejected |
 | [1262](bug-1262-unannounced-write-of-a-failed-handler.md) | partly fixed | A failed C handler's write stayed, and `changed` was empty |
 | [1264](bug-1264-interrupted-command-has-no-ticket.md) | partly fixed | An interrupted command had no ticket, and applied all the same |
 | [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | partly fixed | A pause is `applied`, but the run goes on while a series' reaction raises |
-| [1268](bug-1268-reactions-edit-misses-the-setter.md) | tried and failed | With a setter, what a reaction writes through `edit` is lost |
 | [1309](bug-1309-sound-move-needs-the-word.md) | shown to be impossible | A move that loses nothing can need `--accept-loss` |
-| [1310](bug-1310-backup-in-an-unused-copy.md) | partly fixed | A stopped run's backup is stale in a copy that no gateway used |
 | [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | shown to be impossible | A client that keeps asking, on an overloaded token, sees few steps |
-| [1405](bug-1405-large-tracks-forgotten-together.md) | open | Many or large forgotten tracks can lose their final maps |
-| [1413](bug-1413-resume-hides-rows-that-were-shown.md) | open | A resume's gaps hide rows that an earlier attempt had shown |
-| [1414](bug-1414-early-checkpoint-shifts-records.md) | open | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
-| [1415](bug-1415-second-resume-from-a-replays-checkpoint.md) | open | A second resume from a replay's checkpoint brings a skipped command's rows back |
-| [1416](bug-1416-left-out-node-is-not-recalled.md) | partly fixed | A resume on fewer nodes, during an outage, loses the nodes' records |
-| [1417](bug-1417-final-map-lacks-a-closing.md) | open | A final map lacks a command that applied after the last `publish` |
-| [1419](bug-1419-alarms-lists-a-forgotten-alarm.md) | tried and failed | While a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed |
+| [1414](bug-1414-early-checkpoint-shifts-records.md) | partly fixed | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
 | [1430](bug-1430-records-repay-slowly.md) | tried and failed | A record that has run ahead takes half of its share for up to 100 s |
 | [1432](bug-1432-handlers-in-turn-taken-for-a-stop.md) | tried and failed | A group whose handlers are slow on different ranks is taken for a stop |
-| [1495](bug-1495-adopting-tokens-vouches-for-a-copy.md) | partly fixed | `token adopt` makes a stale copy pass for the original |
-| [1497](bug-1497-replaced-station-vouches.md) | open | A station that was replaced in a copy vouches in the first folder |
 | [1522](bug-1522-five-older-limits-are-missed.md) | tried and failed | Five limits of release 8e48277's tests are missed |
 | [1523](bug-1523-no-last-step-without-last.md) | shown to be impossible | If a solver passes no `last`, its last step can't be queried |
 | [1524](bug-1524-tokens-of-an-old-folder-are-in-doubt.md) | shown to be impossible | The tokens of a folder from before 8e48277 are refused until they are adopted |
@@ -254,6 +232,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [150](bug-150-slow-query-run-again.md) | fixed | A slow query was run again and again, unpriced |
 | [151](bug-151-first-burst-stalls-solver.md) | fixed | A first burst of queries, or a gateway's restart, stalled the solver |
 | [152](bug-152-burst-of-commands-at-one-step.md) | fixed | A burst of commands applied at one step, whatever it cost |
+| [153](bug-153-schedules-ignore-budget.md) | fixed | Schedules added 41 to 74%, and their debt blocked `cancel` |
 | [154](bug-154-local-agents-claim-spare-cores.md) | fixed | Agents on one machine all claimed a spare core |
 | [155](bug-155-pause-charged-to-commands.md) | fixed | A paused rank was charged to commands |
 | [156](bug-156-reactions-waits-effects-free.md) | fixed | Reactions, handlers' waits and effects were not charged |
@@ -474,6 +453,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [383](bug-383-action-ran-a-step-early-on-a-whole-clock.md) | fixed | With a clock in whole seconds, an action ran a step before its moment |
 | [384](bug-384-group-went-on-after-a-failed-write.md) | fixed | A group went on after its stock write had failed |
 | [385](bug-385-old-write-becomes-missed.md) | fixed | A resume changed the outcome of an old write from `applied` to `missed` |
+| [386](bug-386-old-closings-effects-in-a-replay.md) | fixed | A replay of an old log gives the last step the effects of closing's commands |
 | [387](bug-387-attempt-number-is-misread.md) | fixed | After going back to an older log, the only job could take no checkpoint |
 | [388](bug-388-unused-slot-of-another-type.md) | fixed | A list's unused slot of another dtype made its field fail |
 | [389](bug-389-held-group-gets-sighup.md) | fixed | A solver behind `timeout` died of SIGHUP when its script ended |
@@ -579,6 +559,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [494](bug-494-float32-corners-shift-columns.md) | fixed | A scatter with 32-bit coordinates skipped a column and shifted the others |
 | [495](bug-495-cycle-loses-a-command-on-a-resume.md) | fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
 | [496](bug-496-actions-receipts-overwritten.md) | fixed | After a gateway's outage, actions that had run stayed `scheduled` in the history |
+| [497](bug-497-index-differs-after-a-skip.md) | fixed | After a skip, a replay gives an action another `steering.index` |
 | [498](bug-498-netcdf-masking-turned-off.md) | fixed | With masking or scaling turned off, a netCDF4 Variable's gaps and packed numbers were scattered as data |
 | [499](bug-499-cycle-still-loses-an-acked-write.md) | fixed | A cyclic solver's resume still drops an acked write, with no refusal |
 | [500](bug-500-labels-down-a-table.md) | fixed | Points were read by position if their labels ran down a table, or were in a coordinate that is no index |
@@ -606,6 +587,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [522](bug-522-new-patch-overwrites-stored-one.md) | fixed | A handler's list with some new patches overwrites the stored ones |
 | [523](bug-523-fortran-error-is-empty.md) | fixed | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |
+| [525](bug-525-adding-the-time-reorders-a-replay.md) | fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [526](bug-526-backlog-behind-a-reaction.md) | fixed | Acked commands pile up behind a reaction that runs once a step |
 | [527](bug-527-coarse-scatter-changes-its-integral.md) | fixed | A scatter no finer than the mesh could change its integral and be `applied` |
 | [528](bug-528-query-leaves-out-unknown-ids.md) | fixed | A query by ids leaves out those that name no point |
@@ -615,6 +597,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [580](bug-580-update-lacks-confirmed-command.md) | fixed | A pushed update could lack its client's confirmed command |
 | [581](bug-581-clean-end-gives-status-9.md) | fixed | A run that was asked to end could be killed as it exited |
 | [620](bug-620-marks-that-lack-an-ack.md) | fixed | Two members reopened the log without an acked command that no mark had |
+| [700](bug-700-setter-drops-edits.md) | fixed | With a setter, a handler's write was dropped or undone |
 | [701](bug-701-put-back-invents-values.md) | fixed | Putting a gather back wrote invented values |
 | [702](bug-702-thin-write-hidden-in-part.md) | fixed | A thin write that finer cells hid in part was `applied` |
 | [703](bug-703-add-doubles-on-shared-memory.md) | fixed | `add` doubled on faces that two patches kept in one memory |
@@ -624,12 +607,14 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [707](bug-707-group-copies-the-field.md) | fixed | A group kept a copy of the whole field for each write |
 | [709](bug-709-repeat-by-id-reaches-another-point.md) | fixed | A resume on other ranks repeated a write by id on another point |
 | [710](bug-710-cancel-of-an-ended-series.md) | fixed | Cancelling a series that had run out was `applied` |
+| [711](bug-711-reaction-beyond-per-step.md) | fixed | A reaction ran more often than `per_step` |
 | [712](bug-712-follow-ends-a-coupled-job.md) | fixed | `follow` ended the job if only some ranks had the parameter |
 | [713](bug-713-shell-status-after-a-failure.md) | fixed | The shell exited with 1 for a failed command that had changed the run |
 | [714](bug-714-revision-keeps-old-shortfall.md) | fixed | After a skip, a `partial` outcome kept the abandoned past's shortfall |
 | [715](bug-715-repeat-after-a-restore-applies-twice.md) | fixed | A repeated HTTP command applied twice after a restore |
 | [716](bug-716-restore-reuses-indices.md) | fixed | After a restore, an old ack stood for another's command |
 | [718](bug-718-revisions-overwritten.md) | fixed | Revised outcomes were lost while a gateway was away |
+| [720](bug-720-longjmp-skips-destructors.md) | fixed | A call that fails in a C++ callback skips its destructors |
 | [721](bug-721-setter-with-no-patches.md) | fixed | With a setter, `edit` failed on a rank that had no patches |
 | [722](bug-722-put-back-after-deep-coarsening.md) | fixed | After a deep coarsening, a gather that was put back left cells on its edge alone |
 | [740](bug-740-clean-end-loses-final-maps.md) | fixed | A run that ended well lost its final maps |
@@ -677,6 +662,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [801](bug-801-frozen-gateway-keeps-the-lock.md) | fixed | A frozen gateway kept its successor out |
 | [803](bug-803-killing-run-cuts-a-save.md) | fixed | Killing `livesteer run` cuts a slow save short |
 | [804](bug-804-tend-fails-clean-ends.md) | fixed | `tend` failed three kinds of clean end |
+| [805](bug-805-whole-log-called-doubtful.md) | fixed | A whole log in a shared folder was called doubtful after a move |
 | [806](bug-806-sound-checkpoint-called-a-rival.md) | fixed | A second restore refused a sound checkpoint |
 | [807](bug-807-move-goes-on-with-a-log-left-behind.md) | fixed | A move or a backup still took a stale log for the run's |
 | [808](bug-808-tend-kills-a-run-cut-off-from-steering.md) | fixed | `tend` killed a run that had a long step while one node was off the steering network |
@@ -726,6 +712,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [884](bug-884-dead-runs-track-looks-whole.md) | fixed | The console showed a dead run's track as whole, and dropped it at the resume |
 | [900](bug-900-covered-faces-counted.md) | fixed | On a nested mesh, a maximum came from a covered face |
 | [901](bug-901-stretched-sum-skips-infinities.md) | fixed | On a mesh that is stretched along x, sums left out infinite cells |
+| [902](bug-902-nonfinite-counts-parts.md) | fixed | `nonfinite` counted one NaN twice on a face, and four times on a vertex |
 | [903](bug-903-flux-reads-the-next-row.md) | fixed | Far from the origin, `flux` read the wrong row at corners |
 | [904](bug-904-float32-condition-depends-on-spelling.md) | fixed | On float32, a flooded area depended on brackets |
 | [905](bug-905-contours-leave-out-channels.md) | fixed | Contours left out narrow channels |
@@ -738,6 +725,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [913](bug-913-order-refused-after-a-raised-budget.md) | fixed | An order is refused just after the budget has been raised |
 | [941](bug-941-more-load-gets-fewer-answers.md) | fixed | More load got fewer answers |
 | [944](bug-944-cell-area-in-square-degrees.md) | fixed | A solver's own view gets `cell_area` in square degrees |
+| [945](bug-945-empty-gather-loses-its-components.md) | fixed | An empty gather of a vector field has the shape (0,) |
 | [946](bug-946-a-write-ends-a-job-that-vouched.md) | fixed | After `vouch_for_writes`, a client's write can end the job |
 | [948](bug-948-one-slow-view-holds-back-quick-ones.md) | fixed | One slow call of a view held back its user's quick calls |
 | [950](bug-950-other-missing-marks.md) | fixed | Marks for missing data such as -999.25 and -8888 became forcing |
@@ -801,6 +789,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [1080](bug-1080-rejected-firing-acts-after-a-skip.md) | fixed | A rejected firing acts after an unrelated skip |
 | [1081](bug-1081-skip-and-agent-restart-lose-an-action.md) | fixed | An unrelated skip and an agent's restart lose an applied action |
 | [1082](bug-1082-revived-alarm-acts-late.md) | fixed | A stopped alarm that a resume brings back acts far too late |
+| [1091](bug-1091-http-repeat-applies-in-the-next-run.md) | fixed | An HTTP command that was being repeated applied in the folder's next run |
 | [1093](bug-1093-old-action-stays-applied-after-a-skip.md) | fixed | The history called a skipped schedule's action `applied` |
 | [1096](bug-1096-checkpoint-lacks-an-uncancelled-action.md) | fixed | A checkpoint that had left out a cancelled action was accepted after the cancellation was skipped |
 | [1097](bug-1097-recorded-step-not-seen.md) | fixed | A command applied before a step that its sender had read from a record |
@@ -821,6 +810,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [1206](bug-1206-what-if-action-lost-in-an-outage.md) | fixed | A resume in an outage lost the nodes' records, and a what-if's action |
 | [1207](bug-1207-restore-forgets-an-ahead-firing.md) | fixed | A restored log didn't know that it lacked a firing which ran ahead |
 | [1208](bug-1208-orders-time-out-with-no-station.md) | fixed | `orders()` timed out if only a gateway was up |
+| [1231](bug-1231-two-freezes-reject-actions.md) | fixed | Two freezes inside a scheduled handler got its later actions rejected |
 | [1232](bug-1232-a-series-rejects-cheap-actions.md) | fixed | One user's series got another's cheap actions rejected |
 | [1233](bug-1233-replay-drops-a-series-reaction.md) | fixed | A resume or replay left out a series' reaction, and silently had another state |
 | [1234](bug-1234-on-edit-of-a-rejected-write.md) | fixed | A rejected write calls `on_edit` in the run, and not in a resume or replay |
@@ -829,6 +819,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [1263](bug-1263-bmi-resume-forgets-updates.md) | fixed | `bmi --resume` forgot `--updates`, and moved commands in time |
 | [1265](bug-1265-bmi-series-refused-in-silence.md) | fixed | Nobody was told that a BMI model refused a series' values |
 | [1266](bug-1266-series-rounds-a-whole-parameter.md) | fixed | A series of parameters rounded a 64-bit seed |
+| [1268](bug-1268-reactions-edit-misses-the-setter.md) | fixed | With a setter, what a reaction writes through `edit` is lost |
 | [1269](bug-1269-refused-series-holds-back-other-inputs.md) | fixed | A series that a BMI model refuses holds back its other inputs |
 | [1300](bug-1300-damaged-records-read-as-sound.md) | fixed | Damaged records were read as sound |
 | [1301](bug-1301-restore-drops-later-skips.md) | fixed | A restore dropped later skips in silence |
@@ -839,6 +830,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [1306](bug-1306-replace-goes-on-from-a-log-left-behind.md) | fixed | A second `replace` went on from a log that the first had left behind |
 | [1307](bug-1307-spare-in-a-copy-never-starts.md) | fixed | A spare that waited in a copy of the folder never started its roles |
 | [1308](bug-1308-two-lost-of-five-cannot-be-replaced.md) | fixed | Two lost members of five could not be replaced once the log had closed |
+| [1310](bug-1310-backup-in-an-unused-copy.md) | fixed | A stopped run's backup is stale in a copy that no gateway used |
 | [1311](bug-1311-move-after-a-started-rehearsal.md) | fixed | A move into a rehearsal's folder lost later records |
 | [1312](bug-1312-frozen-station-vouches.md) | fixed | A frozen station vouched that a gateway never ran |
 | [1331](bug-1331-ended-job-runs-on.md) | fixed | A rank said that it was ending the job, and the others waited for ever |
@@ -847,6 +839,7 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [1402](bug-1402-outage-over-a-deletion.md) | fixed | An outage across a deletion lost the records that the nodes had kept |
 | [1403](bug-1403-late-firing-breaks-every-resume.md) | fixed | A plain resume fired an alarm ahead of a confirmed command, and then every resume failed |
 | [1404](bug-1404-final-maps-lost-in-a-resume.md) | fixed | Forgotten tracks lost their final maps in a resume, or through two gateways |
+| [1405](bug-1405-large-tracks-forgotten-together.md) | fixed | Many or large forgotten tracks can lose their final maps |
 | [1406](bug-1406-alarm-forgets-its-missed-steps.md) | fixed | An alarm forgot that it had missed steps |
 | [1407](bug-1407-series-of-a-record-not-begun.md) | fixed | While a resume caught up, `series` read a record that had not begun |
 | [1408](bug-1408-what-if-changes-the-past-before-its-skip.md) | fixed | A skip changed the past before the skipped command |
@@ -854,7 +847,12 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [1410](bug-1410-checkpoint-before-publish-hides-a-step.md) | fixed | A checkpoint between `apply` and `publish` hid a step of records and alarms |
 | [1411](bug-1411-skipped-forget-leaves-a-dead-alarm.md) | fixed | Skipping the `forget` that had overtaken a firing left an alarm that never acted |
 | [1412](bug-1412-orders-lack-a-confirmed-order.md) | fixed | After everything was killed, `orders()` lacked the last confirmed orders |
+| [1413](bug-1413-resume-hides-rows-that-were-shown.md) | fixed | A resume's gaps hide rows that an earlier attempt had shown |
+| [1415](bug-1415-second-resume-from-a-replays-checkpoint.md) | fixed | A second resume from a replay's checkpoint brings a skipped command's rows back |
+| [1416](bug-1416-left-out-node-is-not-recalled.md) | fixed | A resume on fewer nodes, during an outage, loses the nodes' records |
+| [1417](bug-1417-final-map-lacks-a-closing.md) | fixed | A final map lacks a command that applied after the last `publish` |
 | [1418](bug-1418-orders-race-with-a-resume.md) | fixed | `orders()` can lack a confirmed order just as a resume is first heard |
+| [1419](bug-1419-alarms-lists-a-forgotten-alarm.md) | fixed | While a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed |
 | [1431](bug-1431-first-write-waits-for-an-import.md) | fixed | Each client's first write waited 18 ms for an import |
 | [1460](bug-1460-reading-taken-for-headings.md) | fixed | `follow --columns 1 2` took a row of readings for the headings |
 | [1461](bug-1461-rows-taken-for-titles.md) | fixed | A table's first rows were dropped if they had another delimiter |
@@ -870,7 +868,9 @@ some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be imposs
 | [1492](bug-1492-successor-waits-for-lost-stations.md) | fixed | A lone successor waited for ever for stations that were lost |
 | [1493](bug-1493-a-copys-marks-bring-later-records.md) | fixed | A restore took records of dropped commands, through a copy's marks |
 | [1494](bug-1494-tend-forgets-a-second-heir.md) | fixed | `tend` gave up if a node's spare was lost too |
+| [1495](bug-1495-adopting-tokens-vouches-for-a-copy.md) | fixed | `token adopt` makes a stale copy pass for the original |
 | [1496](bug-1496-restore-overlooks-a-copys-original.md) | fixed | A restore by way of a copy overlooked its original |
+| [1497](bug-1497-replaced-station-vouches.md) | fixed | A station that was replaced in a copy vouches in the first folder |
 | [1520](bug-1520-mended-flags-are-still-blamed.md) | fixed | Sums were refused for ghost flags that had been mended |
 | [1521](bug-1521-tracks-pay-for-a-records-audit.md) | fixed | Tracks were stopped for the waits of a record on another mesh |
 | [1526](bug-1526-trials-share-mpichs-memory.md) | fixed | Two trials that started together shared MPICH's memory |
