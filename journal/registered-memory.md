@@ -2,7 +2,7 @@
 
 **The problem.** An edit of a published lent array [mapped other pages behind the solver's addresses](memory-edits-keep-the-array.md), and `close()` remapped every lent array as private.
 A network card with an MPI window, or a GPU after `cudaHostRegister`, holds physical pages, and would go on with the old bed after an `applied` write.
-A model showed it with `vmsplice` in the card's place: the solver read 5.0, and the holder of its pages read 1.0. No real card or GPU was tried.
+A model showed it with `vmsplice` in the card's place: the solver read 5.0, and the holder of its pages read 1.0. [A real GPU](#on-a-gpu) later showed the same. No network card was tried.
 
 | Option | Outcome |
 |---|---|
@@ -32,6 +32,20 @@ The arrays stay in shared memory afterwards, so the guard that gives a forked ch
 We expected this to delete code, and it added 74 lines, most of them in readers. Our first draft also forgot that a frame's form gave the buffer's whole size, which a copy need not have. It now gives the array's.
 
 **Test.** `tests/rank/publishing/test_registered_memory.py`, and `tests/bulk/test_edited_fields.py` on real processes.
+
+## On a GPU
+
+`experiments/registered_gpu.py` ran once on an NVIDIA H200 with driver 580.178 and Linux 6.18. Its solver registered a lent bed of 8 MB with `cudaHostRegister`, under `livesteer run`. These are the bed's means:
+
+| After | The solver | A kernel | A copy to the device | A gather |
+|---|---|---|---|---|
+| An `applied` set to 5 | 5 | 5 | 5 | 5 |
+| Another, to 7 | 7 | 7 | 7 | 7 |
+| `close()`, and the solver writes 9 | 9 | 9 | 9 | |
+| The GPU writes 11 | 11 | 11 | 11 | |
+| A control maps other pages there, as an edit used to, and writes 13 | 13 | **11** | **11** | 7, the last step's |
+
+So the danger was real, and the pages now stay.
 
 ## What a tester found
 

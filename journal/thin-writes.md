@@ -105,5 +105,5 @@ But it would call a sound levee along a row of centres `partial`, and only the r
 **What held.** 592 scatters with `max` reached exactly Shapely's cells, on staggered and nested meshes with ratios of 2 to 4 and cells up to 3,000 times as long as wide. As many sets ended alike on one rank and on three.
 A run of f1502234 with 32 such commands resumed on 3, 1 and 4 ranks with the same sums, and took 32 more each time.
 
-**What is left.** Both were seen once among those sets, with cells 30 times as long as wide. A levee with a hole was `applied`, and one that is 1.3 cells wide was `partial`. We did not trace either.
-Lengths are measured in the mesh's units, so a levee across such cells counts as short.
+**What is left.** Both were seen once among those sets, with cells 30 times as long as wide. A strip that crossed 30 of them, and was 0.9 of one wide, was `applied` with two holes.
+Lengths are measured in the mesh's units, in which that strip is about as wide as it is long. Another, 1.3 cells wide, was `partial` for one cell, and we did not trace why.
