@@ -171,6 +171,26 @@ def test_commands_of_two_tabs_whose_sessions_ended_with_the_job_both_apply_after
     assert inflows(resumed) == [100, 200]
 
 
+def test_a_signed_out_tabs_command_is_not_sent_once_that_tab_has_closed(cluster, page):
+    token = tokens.issue(cluster.folder, "ann", True)
+    first, second = (Console(it).open(cluster, token) for it in (page, page.context.new_page()))
+    cluster.hold("gateway0")
+    for console, inflow in ((first, 100), (second, 200)):
+        console.shows("#state", "reconnecting")
+        send(console, inflow, "Still trying")
+    tokens.revoke(cluster.folder, "ann")
+    cluster.release("gateway0")
+    for console in (first, second):
+        console.shows("#state", "signed out")
+    page.wait_for_timeout(2000)  # The second tab learns that the first is signed out.
+    page.close()
+    second.page.wait_for_timeout(2000)
+    second.page.fill("#token", tokens.issue(cluster.folder, "ann", True))
+    second.press("Connect")
+    second.shows("#fate", " applied")
+    assert inflows(cluster) == [200]
+
+
 def force(console):
     console.press("+ Forcing")
     console.page.set_input_files("[name=file]", {"name": "q.csv", "mimeType": "text/csv", "buffer": b"0,9\n1e6,3100"})

@@ -211,8 +211,9 @@ export class Sender {
     const [{ client }, full] = [record.request, inFull(record.request)];
     if (this.#ahead.client !== client) this.#ahead = { client, unanswered: 0 };
     this.#tabs.postMessage({ called: client });
+    const isOursToSend = this.#ahead.isSignedOut && !this.#ahead.unanswered; // An older answer's tab may have gone.
     if (++this.#ahead.unanswered > UNANSWERED_MAX) ({ record } = await outbox.withdraw(client, "overtaken"));
-    else if (!record.request.void && !this.#ahead.isSignedOut)
+    else if (!record.request.void && !isOursToSend)
       throw new Failure({ code: "unavailable", message: `another tab is still sending ${nameOf(record.request)}` });
     let ack = null;
     try {
