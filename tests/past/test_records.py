@@ -11,8 +11,10 @@ import livesteer
 from livesteer import BadRequest, Overloaded
 from livesteer.agent import backlog
 from livesteer.budget.orders import OrdersPace
+from livesteer.client.past import Series
 from livesteer.past import series as reading
 from livesteer.past.store import path_of
+from livesteer.wire import api
 from tests.simulator.toy import MODULUS, PATCHES, Lazy, shown, stirred
 from tests.simulator.world import Shape, World
 
@@ -541,3 +543,14 @@ def test_pages_of_a_series_are_joined_by_their_points_ids(monkeypatch):
         monkeypatch.setattr("livesteer.past.series._NEW_IDS_BYTES", 1 << 30)  # Each point then has its own page.
         paged = read(user, until_step=int(whole.steps[-1]))
         assert len(whole.ids) > 1 and (paged.columns, paged.values.tolist()) == (whole.columns, whole.values.tolist())
+
+
+def test_pages_whose_points_all_differ_are_refused_before_their_table_fills_the_memory():
+    def page(number, points):
+        steps, ids = np.arange(100) + 100 * number, np.arange(points) + points * number
+        values = np.broadcast_to(1.0, (len(steps), points))
+        return api.Series(0, 1, 1, steps, steps * 1.0, [], values=values, ids=ids)
+
+    assert Series("floats", [page(it, 10) for it in range(40)], None).values.count() == 40_000
+    with pytest.raises(BadRequest, match="too many points come and go"):
+        Series("floats", [page(it, 1000) for it in range(40)], None)  # It would be 1.3 GB, for 32 MB of values.

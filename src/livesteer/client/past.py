@@ -21,6 +21,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.wire import api
 
 Ask = Callable[[Any], Awaitable[Any]]
+_SPARSE_BYTES_MAX = 1 << 30
 _CSV_COLUMNS_MAX = 16_000  # which spreadsheets still open
 
 
@@ -44,7 +45,7 @@ class Series:
         self.dropped_before = pages[0].dropped_before
         self.gaps = list(dict.fromkeys([gap for page in pages for gap in page.gaps]))
         self.steps, self.times = _joined([it.steps for it in filled]), _joined([it.times for it in filled])
-        values, mask, self.ids = point_rows.join(parts)
+        values, mask, self.ids = point_rows.join(name, parts, _SPARSE_BYTES_MAX)
         fill = np.nan if values.dtype.kind == "f" else None
         self.values: Any = values if mask is None else np.ma.masked_array(values, mask, fill_value=fill)
         if self.ids is not None:

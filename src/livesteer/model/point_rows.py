@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import math
 from typing import Any, NamedTuple
 
 import numpy as np
+
+from livesteer.model.errors import BadRequest
 
 
 class Rows(NamedTuple):
@@ -21,18 +24,26 @@ def shapes_differ(parts: list[Rows]) -> bool:
     return len(shapes) > 1 or len({it.ids is None for it in parts}) > 1
 
 
-def all_ids(parts: list[Rows]) -> Any:
+def _all_ids(parts: list[Rows]) -> Any:
     """Those of every part. They are sorted, unless all parts agree on another order."""
     if all([np.array_equal(it.ids, parts[0].ids) for it in parts]):
         return parts[0].ids
     return np.unique(np.concatenate([it.ids for it in _telling(parts)]))
 
 
-def join(parts: list[Rows]) -> Rows:
-    """The parts, one after another. A point is masked at the steps that don't have it."""
+def join(name: str, parts: list[Rows], bytes_max: int) -> Rows:
+    """The parts, one after another. A point is masked at the steps that don't have it.
+
+    If each step brings new points, the table grows as the square of the steps. So one that is over `bytes_max` is
+    refused if it is mostly masked.
+    """
     if len(parts) == 1:
         return parts[0]
-    ids, like = all_ids(parts), _telling(parts)[0].values
+    ids, like = _all_ids(parts), _telling(parts)[0].values
+    if ids is not None:
+        size = sum([len(it.values) for it in parts]) * len(ids) * math.prod(like.shape[2:]) * like.itemsize
+        if size > max(bytes_max, 2 * sum([it.values.nbytes for it in parts])):
+            raise BadRequest(f"too many points come and go in these steps of {name!r}; ask for fewer")
     parts = [it if np.array_equal(it.ids, ids) else _spread(it, ids, like) for it in parts]
     values = np.concatenate([it.values for it in parts])
     if all([it.mask is None for it in parts]):

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple, Protocol
 
@@ -252,11 +251,7 @@ def _values(store: Store, subject: Subject, stretches: list[Stretch]) -> point_r
         raise BadRequest(
             f"the shape or unit of {subject.name!r} changes in these steps; ask for fewer, or read each with recorded"
         )
-    if len(ids) > 1 and parts[0].ids is not None:
-        point_bytes = sum([len(it.values) * it.values.itemsize * math.prod(it.values.shape[2:]) for it in parts])
-        if point_bytes * len(point_rows.all_ids(parts)) > 2 * PAGE_BYTES_MAX:
-            raise BadRequest(f"too many points come and go in these steps of {subject.name!r}; ask for fewer")
-    return point_rows.join(parts) if parts else point_rows.Rows(np.empty(0))
+    return point_rows.join(subject.name, parts, 2 * PAGE_BYTES_MAX) if parts else point_rows.Rows(np.empty(0))
 
 
 def _ids_of(store: Store, subject: Subject, stretch: Stretch) -> np.ndarray | None:
