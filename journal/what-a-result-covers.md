@@ -75,13 +75,13 @@ A model that had not written the change tested it on real processes at the defau
 
 | Find | Kind | What it takes | Cause | From this change? |
 |---|---|---|---|---|
-| A forgotten track's stored map lacked its last steps, up to 45 of them, and looked whole for good | Wrong answer | The job dies just after a `forget`, and is resumed from before it while a gateway is fetching the map | The fetch went on with the new attempt's ranks, and labelled their unfinished track with the old attempt's order. A fetch now belongs to the attempt that listed the order | No. f1502234 fails the same test |
+| A forgotten track's stored map lacked its last steps, up to 44 of them, and looked whole for good | Wrong answer | The job dies just after a `forget`, and is resumed from before it while a gateway is fetching the map | The fetch went on with the new attempt's ranks, and labelled their unfinished track with the old attempt's order. A fetch now belongs to the attempt that listed the order | No. f1502234 fails the same test |
 | Final maps that waited on a node were removed from it | Loss, named | Its agent is stopped in good order, and the ranks end before it is back | Whoever left a node's folder last removed it. The folder now stays while it holds such a map, until a later run sweeps it | Partly. The old `forget` would have been refused |
 | The status listed nothing unsaved while a final map was only on the nodes, so `livesteer run` would exit with 0 and remove it | Loss, silent | The ranks let a track go and end while a gateway's question about offers is slow or fails | Only known offers counted. An unanswered question now counts too | Yes |
 | `series(attempt=0)` dropped the client's connection again and again until its timeout | Bad input | A mistake | The client sent a number that the message's type forbids. It now refuses it | `order=0` did the same before |
 | Two messages misled: "lacks it lacks the confirmed command", and "the status says why" of a map that the status didn't list | Wording | Plain use | | Yes |
 
-The first find came from a new seeded test, `tests/tracks/test_forgotten_among_faults.py`, in 6 or more of its first 60 seeds. The older random test checked that each reply was true of its own step, and such a map is. The new one also demands the step before the `forget`, and makes the ranks let go, so that the stored map is the one that is read.
+The first find came from a new seeded test, `tests/tracks/test_forgotten_among_faults.py`, in at least 6 of its first 60 seeds. The older random test checked that each reply was true of its own step, and such a map is. The new one also demands the step before the `forget`, and makes the ranks let go, so that the stored map is the one that is read.
 A map that f1502234 cut short in this way stays so. Its `step` shows that, but no reader can tell it from that of a solver which leaves steps unpublished.
 
 | What held | Trials |
@@ -107,3 +107,4 @@ The stated limit is real. A resume that left out the node whose agent was down r
 In all five, the record of every third step lacked its due steps from the checkpoint on, and listed no gap. That is bug 1414. The first report's script is lost, so we can't prove that it was the same.
 
 **An action after its alarm's `forget`.** A checker of records once flagged that in a resume with skips. The code is right: the limit was passed while the alarm was in force, and a live run would have acted in time. To drop the action would make the result depend on a gateway's delay. `tests/past/test_what_ifs.py` demands it of resumes. The manual said so only of branches, and now says it of resumes too.
+A load with many alarms and no pause between steps brought five such actions. Each was on a true value, at least ten steps before its `forget`, and a model of the solver that ran them matched all 1,444 steps.
