@@ -229,3 +229,38 @@ def test_a_revocation_that_no_gateway_has_heard_names_the_home(site, used):
     tool(site, "token", "add", "ben", "--out", site.home / "ben.json")
     ack(copy := shutil.copytree(used, site.home / "copy"), 1)
     assert f"The log's home is {copy}" in tool(site, "token", "revoke", "ben", code=1)
+
+
+def test_a_handover_is_for_one_folder_of_the_new_host(site, used, monkeypatch):
+    tool(site, "init", "--resume", "--nodes", "localhost", "--gateway-hosts", "127.0.0.2")
+    first = used.rename(site.home / "on the old machine")
+    other = shutil.copytree(first, site.home / "other")
+    on_machine(monkeypatch, "successor")
+    assert ADOPT in refusal(other)
+    assert ack(shutil.copytree(first, used), 1) == [2]
+    assert f"has gone on in {used}" in refusal(other)
+    used.rename(site.home / "renamed")
+    assert ADOPT in refusal(other)
+
+
+@pytest.mark.parametrize("target", ["new", "copy"])
+def test_a_restore_into_another_folder_takes_the_log_from_its_home(site, used, target):
+    if target == "copy":
+        shutil.copytree(used, site.home / target)
+    tool(site, "backup", site.home / "backup")
+    site.folder = restored = site.home / target
+    assert f"{used} takes no more commands" in restore(site, site.home / "backup")[0]
+    assert ack(restored, 1) == [2]
+    site.folder = used
+    assert f"has gone on in {restored}" in refusal(used)
+    for words in (["backup", site.home / "again"], ["init", "--resume"]):
+        assert f"has gone on in {restored}" in tool(site, *words, code=2)
+    shutil.rmtree(restored)  # It was a rehearsal.
+    assert ADOPT in refusal(used)
+    tool(site, "adopt")
+    assert ack(used, 1) == [2]
+
+
+def test_a_copy_made_of_hard_links_starts_at_once(site, used):
+    site.must("cp", "-al", used, copy := site.home / "copy")
+    assert ack(copy, 1) == [2]

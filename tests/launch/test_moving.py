@@ -8,7 +8,7 @@ import secrets
 import shutil
 import signal
 import socket
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from itertools import count
 from random import Random
 
@@ -122,6 +122,14 @@ def out_of_reach(folder):
     hidden = folder.rename(folder.with_name(f"{folder.name}, out of reach"))
     yield
     hidden.rename(folder)
+
+
+def copy_for_the_successor(site, copy=None):
+    """A copy at another path that its gateway may use. The first folder is out of reach, and so doesn't hear of it."""
+    copy = copy or shutil.copytree(site.folder, site.home / "copy")
+    with out_of_reach(site.folder):
+        assert CliRunner().invoke(main, ["adopt", "--dir", str(copy)]).exit_code == 0
+    return copy
 
 
 def ack(folder, count, applied=False):
@@ -261,9 +269,7 @@ def test_init_on_the_gateways_host_does_not_vouch_for_a_folder_that_is_then_copi
     ack(site.folder, 1)
     monkeypatch.setenv("LIVESTEER_NODE", "127.0.0.3")
     tool(site, *(move := ("init", "--resume", "--gateway-hosts")), "127.0.0.3")
-    copy = shutil.copytree(site.folder, site.home / "copy")
-    with out_of_reach(site.folder):
-        ack(copy, 3)
+    ack(copy_for_the_successor(site), 3)
     assert "its own copy of the folder" in tool(site, "backup", site.home / "backup", code=2)
     assert "has never used" in tool(site, *move, "127.0.0.4", code=2)
 
@@ -312,9 +318,7 @@ def test_the_log_that_a_moved_gateway_left_behind_is_not_backed_up_as_the_runs(s
     tool(site, "init", "--gateway-hosts", "127.0.0.2")
     ack(site.folder, 1)
     tool(site, "replace", "127.0.0.2", "127.0.0.3")
-    copy = shutil.copytree(site.folder, site.home / "copy")
-    with nullcontext() if is_in_reach else out_of_reach(site.folder):
-        ack(copy, 2)
+    ack(copy := shutil.copytree(site.folder, site.home / "copy") if is_in_reach else copy_for_the_successor(site), 2)
     moved = gateway(site, "moved", "--dir", copy)
     assert "has acked 3 commands" in tool(site, "backup", site.home / "backup", code=2)
     assert not (site.home / "backup").exists()

@@ -23,7 +23,7 @@ from livesteer.past.store import Store, path_of, reading_store
 from livesteer.tree.topology import swap
 from livesteer.wire import blobs, codec, link, secure, tree
 from livesteer.wire.past import Holdings, Note, Parcel
-from tests.launch.test_moving import Log, ack, gateway, out_of_reach, site, tool  # noqa: F401
+from tests.launch.test_moving import Log, ack, copy_for_the_successor, gateway, site, tool  # noqa: F401
 from tests.log.test_exports import BLOB, DATA
 from tests.support.deployment import until
 
@@ -177,9 +177,7 @@ def test_no_successor_is_given_a_log_that_the_last_gateway_left_behind(site):
     tool(site, "init", "--nodes", "localhost", "--gateway-hosts", NODE, "--spares", NEW)
     ack(site.folder, 1)
     tool(site, "replace", NODE, second := "127.0.0.3")
-    copy = shutil.copytree(site.folder, site.home / "copy")
-    with out_of_reach(site.folder):
-        ack(copy, 2)
+    ack(copy_for_the_successor(site), 2)
     assert "has never used" in tool(site, "replace", second, NEW, code=2)
     assert "has never used" in tool(site, "replace", second, NEW, "--gone", code=2)
     asyncio.run(Tender(site.folder, None, 1.0, (said := []).append)._replace(second))
@@ -239,8 +237,7 @@ def run_successor(site, copy):
             run.set_budget(0.2)
             return True
 
-    with out_of_reach(site.folder):
-        job = gateway(site, "wrong", "--dir", copy)
+    job = gateway(site, "wrong", "--dir", copy_for_the_successor(site, copy))
     until(sets_budget, "a change of the budget")
     return job
 
@@ -261,8 +258,7 @@ def test_no_station_vouches_that_a_wrong_successor_never_ran(site, since):
     if since.startswith("it ran"):
         site.kill(run_successor(site, copy))
     elif since.startswith("it only"):
-        with out_of_reach(site.folder):
-            site.kill(gateway(site, "wrong", "--dir", copy))
+        site.kill(gateway(site, "wrong", "--dir", copy_for_the_successor(site, copy)))
     elif since.startswith("the station"):
         site.kill(station)
         start_station(site, "again", *["--dir", site.home / "earlier"] * ("earlier" in since))

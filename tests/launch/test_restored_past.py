@@ -6,10 +6,11 @@ import shutil
 import signal
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
-from livesteer.log import export_run
+from livesteer.log import export_run, home
 from livesteer.log.restoring import seed_path
 from livesteer.model.cluster import load_cluster
 from livesteer.past.owed import Reach
@@ -124,10 +125,17 @@ def test_records_that_a_move_cannot_read_are_not_left_unasked(site, backup, trou
     assert peak_after_restoring(site) == b"map"
 
 
+def rehearse(site, backup):
+    """Restores into a new folder, and returns the first. That can be read but not written, and so stays usable."""
+    first, site.folder = site.folder, site.home / "new"
+    with patch.object(home, "_hand_over", side_effect=PermissionError):
+        assert f"Don't start the run in {first} again" in restore(site, backup)[0]
+    return first
+
+
 @pytest.mark.parametrize("was_started", [False, True])
 def test_a_rehearsal_of_a_move_does_not_hide_what_the_run_has_recorded_since(site, backup, was_started):
-    first, site.folder = site.folder, site.home / "new"
-    restore(site, backup)
+    first = rehearse(site, backup)
     if was_started:
         ack(site.folder, 0)
     site.folder = first
@@ -149,8 +157,7 @@ def run_an_attempt(site, peak):
 
 @pytest.mark.parametrize("went_on", ["in the first", "in the new", "in both"])
 def test_a_started_rehearsal_does_not_hide_a_later_attempts_records(site, backup, went_on):
-    first, site.folder = site.folder, site.home / "new"
-    restore(site, backup)
+    first = rehearse(site, backup)
     ack(site.folder, 0)
     if went_on != "in the first":
         run_an_attempt(site, b"new")
@@ -165,8 +172,7 @@ def test_a_started_rehearsal_does_not_hide_a_later_attempts_records(site, backup
 
 @pytest.mark.parametrize("went_on", [False, True])
 def test_a_move_back_does_not_hide_what_the_first_folder_has_recorded_since(site, backup, went_on):
-    first, site.folder = site.folder, site.home / "new"
-    restore(site, backup)
+    first = rehearse(site, backup)
     ack(site.folder, 1)
     record(site)
     tool(site, "backup", later := site.home / "later")
@@ -177,8 +183,7 @@ def test_a_move_back_does_not_hide_what_the_first_folder_has_recorded_since(site
 
 
 def test_a_started_rehearsal_does_not_vouch_for_a_live_backup_of_a_folder_that_is_out_of_reach(site, backup):
-    first, site.folder = site.folder, site.home / "new"
-    restore(site, backup)
+    first = rehearse(site, backup)
     with Log(site.folder) as log:
         log.change(last_step=9)
     record(site)
@@ -193,8 +198,7 @@ def test_a_started_rehearsal_does_not_vouch_for_a_live_backup_of_a_folder_that_i
 
 
 def test_a_rehearsal_does_not_let_a_move_pass_over_a_frozen_gateway(site, backup, silence):
-    first, site.folder = site.folder, site.home / "new"
-    restore(site, backup)
+    first = rehearse(site, backup)
     site.folder = first
     frozen = gateway(site, "old")
     tool(site, "backup", backup)

@@ -8,6 +8,8 @@ The operator is careless about which folder is the newest, and keeps only these 
 - `adopt` is given only in a folder that has every acked command.
 - Once `adopt` or a restore has left the log's home behind, that home is not used again.
 - An older copy is never put in the home's place, and a folder that was handed to another host is copied there once.
+
+A `Reckless` operator also copies such a folder at will, and keeps a home that a restore could read.
 """
 
 from __future__ import annotations
@@ -132,7 +134,7 @@ class Operator(ExitStack):
         held = self._commands(folder)
         assert held == self._acked or is_told or "are dropped" in said, "a restore lost acked commands in silence"
         self._acked = held
-        self._leave_others_for(folder)
+        self._restored(folder)
         folder.is_handed_on = False
         assert self._ack(folder)
 
@@ -203,6 +205,9 @@ class Operator(ExitStack):
         if has_moved:
             folder.is_handed_on, folder.was_copied = True, False
 
+    def _restored(self, folder: Folder) -> None:
+        self._leave_others_for(folder)
+
     def _leave_others_for(self, folder: Folder) -> None:
         """Discards the earlier home, and the folders that had been handed to a host."""
         for other in [it for it in self._folders if it is not folder and (it is self._home or it.is_handed_on)]:
@@ -260,3 +265,27 @@ class Operator(ExitStack):
     def _note(self, event: str, folder: Folder) -> None:
         self.reached[event] += 1
         self.story.append(f"on {self._machine}, in {folder.disk}/{folder.name}: {event}")
+
+
+class Reckless(Operator):
+    def __init__(self, root: Path, seed: int) -> None:
+        self._sources: dict[Path, tuple[Folder, str]] = {}
+        super().__init__(root, seed)
+
+    def copy(self, folder: Folder) -> None:
+        self._copy_to(folder, self._random.choice([SHARED, *MACHINES]))
+
+    def back_up(self, folder: Folder) -> None:
+        """Only the newest backup is kept."""
+        super().back_up(folder)
+        del self._backups[:-1]
+        if self._backups and self._backups[0] not in self._sources:
+            self._sources = {self._backups[0]: (folder, folder.name)}
+
+    def _restored(self, folder: Folder) -> None:
+        old = self._home
+        is_read = (old, old.name) in self._sources.values() and old.disk == SHARED and not old.is_handed_on
+        if is_read and old is not folder:
+            self._note("kept the old home", old)
+            self._home = folder
+        self._leave_others_for(folder)

@@ -8,14 +8,15 @@ from collections import Counter
 
 import pytest
 
-from tests.simulator.homes import Operator
+from tests.simulator.homes import Operator, Reckless
 
 SEEDS = range(*map(int, os.environ.get("LIVESTEER_TEST_HOMES", "0-24").split("-")))
+ONCE_FORKED = [280, 447]  # Two copies of one handover each went on.
 TURNS = 40
 
 
-def play(root, seed):
-    with Operator(root, seed) as operator:
+def play(root, seed, kind=Operator):
+    with kind(root, seed) as operator:
         try:
             operator.play(TURNS)
         except BaseException:
@@ -24,9 +25,14 @@ def play(root, seed):
     return operator.reached
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *ONCE_FORKED}))
 def test_a_careless_operator_loses_no_acked_command_in_silence(tmp_path, seed):
     assert play(tmp_path, seed)["acked"]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_nor_does_one_who_copies_a_handover_again_and_keeps_the_home_that_a_restore_left(tmp_path, seed):
+    assert play(tmp_path, seed, Reckless)["acked"]
 
 
 def test_the_seeds_reach_each_tools_success_and_refusal(tmp_path_factory):

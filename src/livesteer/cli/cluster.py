@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import os
 import secrets
 import socket
@@ -149,6 +150,7 @@ def init(
     if cluster.restore:
         keep_cluster_file(folder, cluster)
     if source and remains:
+        lines[:0] = [asyncio.run(home.leave_for(folder, *it)) for it in places if it[0] != folder]
         report_restore(source, folder, cluster, remains)
     click.echo("\n".join(lines))  # last, so that a closed pipe leaves no half-made folder
 

@@ -51,12 +51,12 @@ def replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -
     if any(same_host(it, new) for it in cluster.layout.spares):
         lines = [f"{new} has taken the place of {old}. Unless `livesteer spare` is running there, start:"]
     else:
-        lines = [f"{new} has taken the place of {old}. If {folder} isn't shared, copy it there. Start:"]
+        lines = [f"{new} has taken the place of {old}. If {folder} isn't shared, copy it to that path there. Start:"]
     for kind, index in slots:
         which = f"--node {new}" if kind == "agent" else f"--index {index}"
         lines.append(f"  livesteer {kind:7} --supervise {which}  on {new}")
     if ("gateway", 0) in slots and not cluster.log.endpoints:
-        lines.append(f"The gateway needs its log. If that is in a --data folder on {old}, copy it there now.")
+        lines.append(f"The gateway needs its log. If that is in a --data folder on {old}, copy it to that path now.")
     elif ("gateway", 0) in slots and len(cluster.gateways) == 1:
         lines.append(role_commands.COPY_DATA)
     click.echo("\n".join(lines))

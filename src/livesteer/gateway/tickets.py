@@ -52,7 +52,8 @@ class Tickets:
         except ValueError:
             return
         if genuine and not await self._holds(int(index), client, int(seq)):
-            self._recorder.distrust(f"a client holds the ack of a command {index} that it lacks")
+            remedy = ". If that is lost, end the roles, and restore a backup of this one"
+            self._recorder.distrust(f"a client holds the ack of a command {index} that it lacks", remedy)
 
     async def outcome(self, caller: Caller, request: api.Await) -> Outcome:
         """Finding an old command takes megabytes and milliseconds. So callers take turns, one command at a time."""

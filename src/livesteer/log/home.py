@@ -3,9 +3,10 @@
 1. A gateway writes only to the home. A gateway in a copy first takes the home over.
 2. To take it over, the copy must hold the home's last record. The new home is written into the old file first, under
    that file's owner lock, so a gateway that still has the old file acks nothing more. The old file is then a copy.
-3. `replace` and `init --resume` name the next gateway's host in the home. That gateway may take the log over even if
-   it can't reach the home. Until it has, nobody knows where it runs, so no file counts as the home.
-4. In every other case in which the home can't be reached, a person must say `livesteer adopt`.
+3. `replace` and `init --resume` name the next gateway's host in the home. That hands the log to one folder, which has
+   the same path on that host. Until its gateway starts, nobody knows where it runs, so no file counts as the home.
+4. A restore into another folder names that folder in each old log that it can reach.
+5. In every other case in which the home can't be reached, a person must say `livesteer adopt`.
 
 A log of formats 1 to 5 names no home. Its mark says where it was last written, and that place is heeded if it can be
 read. A log that nobody has written yet belongs to the folder that `init` wrote. journal/one-home.md gives the reasons.
@@ -211,7 +212,7 @@ def _holds(own: _File, other: _File) -> bool:
 
 def _has_newer_layout(found: Found, cluster: Cluster) -> bool:
     """Whether the home's folder has had a restore, a move or a replacement that this copy lacks."""
-    theirs = found.state is Is.LEVEL and found.home and _cluster_in(found.home.folder.path, cluster)
+    theirs = found.state is not Is.HOME and found.home and _cluster_in(found.home.folder.path, cluster)
     ages = [(it.layout.generation, it.layout.version) for it in (cluster, theirs or cluster)]
     return ages[1] > ages[0]
 
@@ -267,14 +268,9 @@ def check_is_newest(folder: Path, cluster: Cluster, doubts_unused: bool = True, 
 
 
 def _is_promised(found: Found, cluster: Cluster) -> bool:
-    """Whether this is a copy of a home that was handed to the gateway's host. A renamed home may have such a copy."""
-    if (
-        found.state is not Is.UNKNOWN
-        or not found.home
-        or found.home.data.inode == found.way[0].path.parent.stat().st_ino
-    ):
-        return False
-    return all(it.home and it.home.heir and it.home.heir == marks.host_code(cluster, 0) for it in found.way)
+    """Whether this is the one folder that the log was handed to: the home's own path, on the gateway's host."""
+    log, *_, home = found.way[0]
+    return bool(home and home.heir and (home.heir, home.data.path) == (marks.host_code(cluster, 0), log.parent))
 
 
 async def take_over(store: SqliteStore, folder: Path, cluster: Cluster, heir: int = 0, adopts: bool = False) -> None:
@@ -290,9 +286,9 @@ async def take_over(store: SqliteStore, folder: Path, cluster: Cluster, heir: in
     own, old = found.way[0], found.way[-1]
     data = Place.of(own.path.parent, own.home.data if own.home else None)
     stored = msgspec.msgpack.encode(Home(data, Place.of(folder, own.home.folder if own.home else None), heir))
-    if found.state is Is.LEVEL:
+    if found.state is Is.LEVEL and found.home:
         try:
-            await _hand_over(old, found, stored, cluster)
+            await _hand_over(old, found.home.folder.path, stored, cluster)
         except (SteeringError, OSError) as error:
             if not adopts:
                 raise Damaged(
@@ -310,10 +306,9 @@ async def take_over(store: SqliteStore, folder: Path, cluster: Cluster, heir: in
             raise
 
 
-async def _hand_over(old: _File, found: Found, stored: bytes, cluster: Cluster) -> None:
-    assert found.home
+async def _hand_over(old: _File, folder: Path, stored: bytes, cluster: Cluster) -> None:
     if not old.path.exists():
-        _prepare(old.path, found.home.folder.path, cluster)
+        _prepare(old.path, folder, cluster)
         old = _read(old.path) or old
     disown(old.path.parent)
     async with aclosing(SqliteStore(old.path, cluster.origin)) as store:
@@ -339,6 +334,17 @@ async def hand_on(folder: Path, cluster: Cluster, heir: int) -> None:
         with suppress(Unavailable):
             async with aclosing(SqliteStore(log, cluster.origin, marks=marks.marks_in(folder, cluster))) as store:
                 await take_over(store, folder, cluster, heir)
+
+
+async def leave_for(restored: Path, folder: Path, cluster: Cluster) -> str:
+    """Takes this folder's log from it, since a restore has begun another. Returns what to tell the operator."""
+    log, place = log_of(folder, cluster), Place.of(restored)
+    is_in_reach = not cluster.log.endpoints and (os.path.exists(log) or not _marked_logs(folder, cluster))
+    with suppress(SteeringError, OSError):
+        if is_in_reach and (old := _read(log)):
+            await _hand_over(old, folder, msgspec.msgpack.encode(Home(place, place)), cluster)
+            return f"{folder} takes no more commands. To go back, remove {restored}, and run `livesteer adopt` there."
+    return f"Don't start the run in {folder} again. Its log can't be told of this restore."
 
 
 async def adopt(log: Path, folder: Path, cluster: Cluster) -> None:

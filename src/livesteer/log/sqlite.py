@@ -108,7 +108,7 @@ class SqliteStore(Store):
         await self._run(self._replace_snapshot, position, snapshot)
 
     async def set_home(self, home: bytes, was: bytes, last: tuple[int, bytes | None]) -> None:
-        """Raises Damaged unless the file still has that home and that last record. See home.py."""
+        """Raises Damaged unless the file still has that last record, and one of these homes. See home.py."""
         await self._run(self._set_home, home, was, last)
 
     async def aclose(self) -> None:
@@ -210,7 +210,7 @@ class SqliteStore(Store):
             database.execute("INSERT INTO snapshots VALUES (?, ?)", (position, snapshot))
 
     def _set_home(self, database: sqlite3.Connection, home: bytes, was: bytes, last: tuple[int, bytes | None]) -> None:
-        if (home_in(database), last_record_in(database)) != (was, last):
+        if home_in(database) not in (was, home) or last_record_in(database) != last:
             raise Damaged(f"another gateway wrote to {self.path} while its home was being changed; start again")
         with self._writing(database), database:
             database.execute("BEGIN IMMEDIATE")
