@@ -343,3 +343,17 @@ def test_a_node_goes_to_the_spare_that_has_its_steering_roles_now(site):
     for host in (NODE, WRONG):
         asyncio.run(tender._replace(host, with_node=False))
     assert load_cluster(site.folder).layout.hosts["gateway"] == [NEW] == [tender._spare_for(NODE)]
+
+
+@pytest.mark.parametrize("served", ["nowhere", "here", "in a copy"])
+def test_tend_gives_no_spare_an_empty_log_once_it_has_heard_the_gateway(site, served):
+    tool(site, "init", "--nodes", "localhost", "--gateway-hosts", NODE, "--spares", NEW)
+    tender = Tender(site.folder, None, 1.0, (said := []).append)
+    if served != "nowhere":
+        job = gateway(site, "first", "--dir", site.folder if served == "here" else copy_for_the_successor(site))
+        with livesteer.connect(site.folder) as run:
+            asyncio.run(tender._look(run.status()))
+        site.kill(job)
+    asyncio.run(tender._look(None))
+    asyncio.run(tender._replace(NODE))
+    assert ("has never used" if served == "in a copy" else f"{NEW} has taken its place") in said[0]

@@ -60,6 +60,7 @@ class Tender:
         self._heirs: dict[str, str] = {}  # The spare that has a silent node's other roles gets its ranks too.
         self._before = (0, 0)  # what the folder showed of the newest attempt, before this start
         self._has_begun = self._has_closed = False
+        self._has_heard_gateway = False
         self._solver: subprocess.Popen[bytes] | None = None
 
     async def serve(self, command: Sequence[str], restarts: Restarts) -> int:
@@ -238,6 +239,7 @@ class Tender:
         return [host for host in lost if host in cluster.nodes]
 
     async def _look(self, status: Status | None) -> None:
+        self._has_heard_gateway |= status is not None
         with suppress(SteeringError):
             self._cluster = load_cluster(self._folder)  # A person may have replaced a host.
         ports, pulse = to_probe(self._cluster, status), read_pulse(self._folder, self._cluster.nodes[0])
@@ -270,8 +272,8 @@ class Tender:
                 claims.folder(self._folder)
                 is_heir = host in self._heirs.values()  # A spare has this folder.
                 if topology.has_lone_gateway(self._cluster, host) and not is_heir:
-                    # A gateway may be lost before it starts, and then nobody is there to say so.
-                    home.check_is_newest(self._folder, self._cluster, doubts_unused=False)
+                    # One that has served, and has never used this folder, ran in a copy. Others may never have started.
+                    home.check_is_newest(self._folder, self._cluster, doubts_unused=self._has_heard_gateway)
                 await topology.replace_host(self._folder, host, spare, with_node=with_node)
             self._cluster = load_cluster(self._folder)
         except (SteeringError, OSError) as error:
