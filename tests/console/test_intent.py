@@ -8,6 +8,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from livesteer.front import tokens
 from livesteer.launch import LocalCluster
 from tests.console.support import SALTMARSH, Console
 
@@ -152,8 +153,8 @@ def test_a_command_sent_during_an_outage_applies_once_unless_it_is_withdrawn(clu
     assert [args["value"] for args in sent()] == [7]
 
 
-@pytest.mark.parametrize("signs_out", [False, True])
-def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, sent, page, signs_out):
+@pytest.mark.parametrize("session", ["lasts", "is signed out", "lapses"])
+def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, sent, page, session):
     copies = []
 
     def turn_commands_away(socket):
@@ -168,27 +169,34 @@ def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, 
         socket.on_message(relay)
 
     page.route_web_socket("**/api/ws", turn_commands_away)
-    console = Console(page).open(cluster)
+    console = Console(page).open(cluster, tokens.issue(cluster.folder, "ann", True))
     console.form("water", "add", field="inflow", value=11)
     console.send("Still trying")
-    if signs_out:
+    if session == "is signed out":
         asked = []
         page.on("dialog", lambda it: (asked.append(it.message), it.accept()))
         console.press("Sign out")
         console.shows("#state", "signed out")
         expect(page.locator("#unsent")).to_be_hidden()
         assert "value=11" in asked[0] and "the log may already have it" in asked[0]
-        page.fill("#token", cluster.token)
-        console.press("Connect")
+    elif session == "lapses":
+        tokens.revoke(cluster.folder, "ann")
+        console.shows("#unsent", "It is sent if the same user signs in")
+        console.press("Withdraw")
+        console.shows("#unsent", "It won't be sent again, but the log may have it")
     else:
         console.press("Withdraw")
+    token = tokens.issue(cluster.folder, "ann", True)
+    if session != "lasts":
+        page.fill("#token", token)
+        console.press("Connect")
     console.shows("#fate", "It will never apply")
     late = {name: copies[0][name] for name in ("client", "seq", "born", "incarnation")}
     answer = page.request.post(
         f"{cluster.urls[0]}/api/objects/water/commands/add",
         params=late,
         data=copies[0]["args"],
-        headers={"Authorization": f"Bearer {cluster.token}"},
+        headers={"Authorization": f"Bearer {token}"},
     )
     assert "withdrawn" in answer.json()["message"]
     assert sent() == []
