@@ -52,6 +52,51 @@ def test_an_untimed_handler_has_one_action_at_a_time_and_then_as_many_as_fit(boo
     assert ended(user, plans) == {"applied": list(first)} and list(first) == [200, *confirmed(more, steps)]
 
 
+@pytest.mark.parametrize("cost_s", [1e-4, 0.2])
+@pytest.mark.parametrize("name", ["compute", "respond"])
+@pytest.mark.parametrize("gateway", ["another", "restarted"])
+def test_a_handler_that_has_run_is_timed_for_every_gateway(boot, gateway, name, cost_s):
+    world = boot(toy=type("Undeclared", (Dear,), {"cost_s": cost_s}), gateways=3, **SMALL)
+    assert applied(world.user("ann", (0,)).ready(), name)
+    if gateway == "restarted":
+        world.kill("gateway0")
+        world.start("gateway0")
+    world.run(3)
+    user = world.user("bo", (int(gateway == "another"),)).ready()
+    plans = schedule(user, name, steps := range(400, 1200, 40))
+    world.until(lambda: world.job.step > 1220, "the actions are still to come", 60)
+    kept = confirmed(plans, steps)
+    assert ended(user, plans) == {"applied": kept} and len(kept) > 2 and (kept == list(steps)) == (cost_s < 0.2)
+    assert cost_s * len(kept) < 0.05 * 20 + cost_s
+
+
+def test_a_timing_says_nothing_of_a_far_larger_region(boot):
+    class Dredging(Dear):
+        def declare(self):
+            super().declare()
+            self.mesh.command(self.dredge)
+
+        def dredge(self, target, region: livesteer.Region):
+            pass
+
+    def plan(region, step):
+        return done(bo, lambda run: run.schedule("row", "dredge", {"region": region}, at_step=step)).status
+
+    world = boot(toy=Dredging, gateways=3, **SMALL)
+    ann, bo = world.user("ann", (0,)).ready(), world.user("bo", (1,)).ready()
+    small, large = (0, 0, 0.1, 0.1), (0, 0, 10, 1)
+    assert done(ann, lambda run: run["row"].dredge(region=small)).status == "applied"
+    assert [plan(small, 900), plan(small, 910), plan(large, 920)] == ["applied"] * 3 and plan(large, 930) == "rejected"
+
+
+def test_a_handler_that_has_run_in_a_pause_is_timed(boot):
+    world = boot(toy=type("Cheap", (Dear,), {"cost_s": 1e-4}), **SMALL)
+    user = world.user("ann").ready()
+    assert done(user, lambda run: run.pause()).status == "applied" and applied(user, "compute")
+    assert {it.status for it in schedule(user, "compute", range(400, 1200, 40))} == {"applied"}
+    done(user, lambda run: run.proceed())
+
+
 def test_the_limit_is_for_each_handler_and_a_cancellation_lifts_it(boot):
     world = boot(toy=Dear, **SMALL)
     ann, bo = world.user("ann").ready(), other_user(world, "bo")

@@ -152,11 +152,9 @@ class Counting:
     def __init__(self, comm: Communicator) -> None:
         self.rank, self.size, self.broadcast = comm.rank, comm.size, comm.broadcast
         self.blocked_s = 0.0
-        self.reductions = 0
         self._comm = comm
 
     def minimum(self, values: np.ndarray) -> None:
-        self.reductions += 1
         blocked_at = clock.now_s()
         self._comm.minimum(values)
         self.blocked_s += clock.now_s() - blocked_at

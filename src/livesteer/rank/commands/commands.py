@@ -65,8 +65,9 @@ from livesteer.rank.commands.overruns import Stopwatch
 from livesteer.rank.commands.pauses import Pauses
 from livesteer.rank.commands.plans import OWN_CLOCKS_FORMAT, Plans
 from livesteer.rank.commands.reactions import Reactions
-from livesteer.rank.commands.schedules import Moment, Pace, Schedules
+from livesteer.rank.commands.schedules import Moment, Pace, Schedules, unpriced_handlers
 from livesteer.rank.commands.timeline import Timeline
+from livesteer.rank.commands.timings import Timings
 from livesteer.rank.commands.verdicts import Result, refusal
 from livesteer.rank.log.deletions import Deletions
 from livesteer.rank.log.ending import Sealer, cannot_pass
@@ -140,6 +141,7 @@ class Commands:
             self.orders.begin_attempt(self._attempt, max(resumed.attempt, 1), resumed.step)
         self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
+        self._timings = Timings(self._comm, self.targets)
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
         self._plans_step = -math.inf  # The series have been read at this step.
         self.deletions = Deletions(comm, source.lookout, resumed)
@@ -648,6 +650,8 @@ class Commands:
         receipt.closing = saved.closing if saved else self._closing
         receipt.cost_s = cost_s
         self._outcomes.note(receipt, saved)
+        if command.key or command.name == GROUP:
+            self._timings.note(command, receipt, self.pauses.standing)
         if index in self._repeats.skipping and index <= self._repeats.last_saved:
             self._outcomes.note_revision(receipt)
         if not command.key:
@@ -713,6 +717,8 @@ class Commands:
             reason = "an action can be scheduled for a model time only if the simulation calls apply(step, time)"
             return refusal(Cause.SCHEDULE, f"{reason}; schedule it for a step instead")
         (action,) = schedule.parts
+        if self.pace.budget and unpriced_handlers(schedule):
+            schedule = replace(schedule, parts=(replace(action, cost_us=self._timings.price_us(action)),))
         first = None
         before = self.timeline.before
         if "at_time" in schedule.args or self.timed:  # All ranks must come to the same answer.
@@ -873,5 +879,6 @@ class Commands:
         if saved and saved.step != self.timeline.step and self._repeats.has_firm_step(saved, rules):
             self._outcomes.disagree(saved, f"is due at step {self.timeline.step}")
         self._acting = index if schedule.format else 0  # Earlier formats gave it the index of the last entry.
-        self._outcomes.note_action(index, self._run(action, (), saved, rules), saved)
+        receipt = self._outcomes.note_action(index, self._run(action, (), saved, rules), saved)
+        self._timings.note(action, receipt, self.pauses.standing)
         self._acting = 0

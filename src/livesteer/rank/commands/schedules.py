@@ -63,7 +63,7 @@ def sets_parameters(action: Command) -> bool:
     return action.stock and "field" not in action.args if action.key else all(map(sets_parameters, action.parts))
 
 
-def _unpriced_handlers(schedule: Command) -> set[str]:
+def unpriced_handlers(schedule: Command) -> set[str]:
     """They go by name alone, since many objects may share one handler."""
     if schedule.parts[0].cost_us or schedule.format < _PRICED_FORMAT:
         return set()
@@ -137,9 +137,9 @@ class Schedules:
 
     def _second_trial(self, schedule: Command) -> str:
         """A handler whose cost is unknown may take any time, so only one of its actions may wait at a time."""
-        if names := _unpriced_handlers(schedule):
+        if names := unpriced_handlers(schedule):
             for index, other in self.waiting.items():
-                if shared := names & _unpriced_handlers(other):
+                if shared := names & unpriced_handlers(other):
                     return (
                         f"{min(shared)!r} has not been timed, and command {index} has already scheduled it, so the "
                         "budget can't promise another; send it once so that it is timed, wait until that action has "
