@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from livesteer.log import export, read_script
+from livesteer.log import export, read_script, records
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import BadRequest
 from tests.log.helpers import checkpoint, command, fill
@@ -92,6 +92,19 @@ async def test_what_closing_applied_after_the_last_checkpoint_moves_to_the_next_
     await export(log, tmp_path / "copy")
     assert read_script(tmp_path / "copy").steps == [50, 51, 51]
     assert await log.begin_attempt("c", await checkpoint(log, 60, [50, 51, 51]), []) == 4
+
+
+@pytest.mark.usefixtures("old_closings")
+async def test_a_snapshot_of_an_earlier_release_hides_no_old_closing(log, reopen, monkeypatch):
+    await fill(log, 2, [10])
+    early = await checkpoint(log, 20, [10])
+    await log.save_outcomes(1, [Outcome(2, 50, closing=True)])
+    with monkeypatch.context() as patches:
+        patches.setattr(records, "FORMAT", 5)
+        snapshot = replace(log._state, old_closings={}).snapshot()
+    await log.store.save_snapshot(log.position, snapshot)
+    with pytest.raises(BadRequest, match="command 2 can't be repeated exactly"):
+        await (await reopen()).begin_attempt("a", early, [])
 
 
 @pytest.mark.usefixtures("old_closings")

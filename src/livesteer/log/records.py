@@ -22,6 +22,7 @@ from livesteer.model.lineage import Lineage
 
 MARKED_FORMAT = 3  # the first with revisions and marks of closing
 FIRM_CLOSINGS_FORMAT = 4  # the first whose closings only `close()` repeats
+LISTED_CLOSINGS_FORMAT = 6  # the first whose snapshots list the closings from before that
 TAG_BYTES = 8
 EPOCH_BITS = 36  # a client's birth is a position, with the epoch above these bits
 EPOCHS = 1 << 53 - EPOCH_BITS  # so that a birth is exact in JavaScript

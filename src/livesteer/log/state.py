@@ -120,6 +120,8 @@ class State(Struct):
             raise Damaged(f"the command log {refusal}")
         if state.horizon and not state.dropped:  # Snapshots before format 4 don't say which clients were dropped.
             state.dropped = forgotten.every_name()
+        if snapshot[0] < records.LISTED_CLOSINGS_FORMAT and (state.upgraded or state.last_closing):
+            state.crc = None  # It lacks `old_closings`, so the records are read in its place.
         return state
 
     def snapshot(self) -> bytes:
