@@ -13,6 +13,7 @@ program solver
   call livesteer_set_rows("gauges", [1_8, 2_8], positions)
   call livesteer_binder("gauges", bind_fields)
   call livesteer_command("gauges", "tally", "region = {type = 'region'}", tally)
+  call livesteer_command("gauges", "audit", "region = {type = 'region'}", tally, options="cost_s = 0.002")
   do step = 1, 1000000
     call execute_command_line("sleep 0.01")
     call livesteer_apply(step, 1d0*step)

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import shutil
+import subprocess
 
 import pytest
 
 from tests.embed.support import HERE, config, run
+from tests.embed.test_contracts import build_fortran
 from tests.support import unmet
 
 
@@ -51,6 +53,25 @@ def test_what_a_failed_handler_in_c_has_written_is_put_back(connect, says):
     with connect("spilling.c", "cc", *config("--cflags")) as client:
         outcome = client["water"].command("spill", says=says).wait()
         assert (outcome.status, outcome.changed, client["water"].max("level").value) == ("failed", (), 0)
+
+
+@pytest.mark.parametrize("language", ["C", "Fortran"])
+def test_only_a_handler_with_a_declared_cost_can_be_scheduled_twice_before_it_has_run(connect, language):
+    def scheduled(*call):
+        return [client.schedule(*call, at_step=it).wait().status for it in (10**7, 2 * 10**7)]
+
+    if language == "C":
+        client, owner, names, args = declaring(connect), "model", ("drain", "relax"), {}
+    else:
+        client, owner = connect("point_sets.f90", "gfortran", *config("--fortran")), "gauges"
+        names, args = ("audit", "tally"), {"region": (0, 0, 8, 8)}
+    with client:
+        assert [scheduled(owner, it, args) for it in names] == [["applied", "applied"], ["applied", "rejected"]]
+
+
+def test_fortran_refuses_per_step_at_the_declaration(tmp_path):
+    done = subprocess.run([build_fortran(tmp_path, "reacting")], capture_output=True, text=True)
+    assert done.returncode and "went on" not in done.stdout and "no longer takes per_step" in done.stderr
 
 
 SAVING = pytest.mark.parametrize("flag", ["-O2", "-fno-automatic"])
