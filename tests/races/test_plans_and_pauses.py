@@ -140,6 +140,23 @@ def test_per_step_is_refused_at_the_declaration():
             steering.react("dt", print, per_step=1)
         with pytest.raises(livesteer.UsageError, match="no longer takes per_step"):
             steering.react("dt", print, 3)
+        with pytest.raises(livesteer.UsageError, match="each_series=True"):
+            steering.react("dt", print, per_step=257)
+
+
+def test_a_reaction_can_run_for_each_series_as_it_did_with_a_large_per_step(boot):
+    class Particular(Forced):
+        def declare(self):
+            super().declare()
+            self.steering.react("dt", self.react, each_series=True)
+
+    world = boot(toy=Particular)
+    user = world.user("ann").ready()
+    for name in ("tide", "inflow"):
+        begun = done(user, lambda run, name=name: run.follow("sea", name, [0, 1e5], [0, 3])).step
+    run_to(world, begun + 7)
+    for ranks in (world.job.ranks, world.replay(begun + 7).ranks):
+        assert [ranks[0].turns.count(begun + it) for it in range(1, 6)] == [2] * 5
 
 
 @pytest.mark.parametrize("plan", ["none", "series", "series of format 5", "dense schedule", "two at a step"])

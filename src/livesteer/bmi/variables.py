@@ -151,8 +151,7 @@ class Scalars:
         self._parameters = steering.parameters(name, (name,), **declared)
         self._fetched: dict[str, Any] = {}
         if variables[0].is_input:
-            steering.react(name, self.send)
-            steering._commands.react_to_each_series(name)
+            steering.react(name, self.send, each_series=True)
         else:
             self._parameters.refuse_sets()
         self.fetch()

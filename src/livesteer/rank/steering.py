@@ -223,18 +223,20 @@ class Steering:
                 del self._commands.targets[gone.key]
                 self._publisher.forget(gone.key)
 
-    def react(self, effect: str, reaction: Callable[[], Any], per_step: None = None) -> None:
+    def react(
+        self, effect: str, reaction: Callable[[], Any], per_step: int | None = None, *, each_series: bool = False
+    ) -> None:
         """Run `reaction` on all ranks straight after each command with this effect. It may run many times in a step.
 
-        Series share one call of it. `per_step` has been removed, and is refused.
+        Series share one call of it, unless it is to run for `each_series`. `per_step` has been removed, and is refused.
         """
         if per_step is not None:
             raise UsageError(
                 "react no longer takes per_step: a reaction runs after each command, and the budget paces them. Delete "
-                "the argument, and make the reaction safe to repeat. If it was over 256 and series ran that reaction, "
-                "they now share one call, so go on from the last checkpoint of an earlier release's run"
+                "the argument, and make the reaction safe to repeat. If it was over 256, pass each_series=True in its "
+                "place, so that the series of earlier logs repeat as they ran"
             )
-        self._commands.react(effect, partial(self._publisher.bindings.react, reaction))
+        self._commands.react(effect, partial(self._publisher.bindings.react, reaction), each_series)
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
         """Borrow an array that can be published with no copy.

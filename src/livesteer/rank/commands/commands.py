@@ -220,12 +220,10 @@ class Commands:
         """Whether the ranks compare their model times at each boundary."""
         return self._schedules.timed
 
-    def react(self, effect: str, reaction: Callable[[], str | None]) -> None:
-        self._reactions.by_effect[effect] = reaction
-        self.habits = crc_hqx(codec.encode(sorted(self._reactions.by_effect)), 0)
-
-    def react_to_each_series(self, effect: str) -> None:
-        self._reactions.never_owed.add(effect)
+    def react(self, effect: str, reaction: Callable[[], str | None], each_series: bool) -> None:
+        reactions = self._reactions
+        reactions.by_effect[effect], reactions.each_series[effect] = reaction, bool(each_series)
+        self.habits = crc_hqx(codec.encode(sorted(reactions.each_series.items())), 0)
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""

@@ -15,7 +15,7 @@ from livesteer.rank.collectives.failures import Failures, describe
 class Reactions:
     def __init__(self, failures: Failures, effects: set[str]) -> None:
         self.by_effect: dict[str, Callable[[], str | None]] = {}
-        self.never_owed: set[str] = set()  # These run for each series, so that a failure concerns only that one.
+        self.each_series: dict[str, bool] = {}  # If so it is never owed, and a failure concerns only one series.
         self.effects = effects  # The solver has yet to be given these.
         self.ignores_stop = False  # True while a command is repeated after which an earlier attempt went on.
         self.owed: list[str] = []
@@ -32,7 +32,7 @@ class Reactions:
             declared = [it for it in declared if it != STOP]
         self.effects.update(effects := ("applied", *declared))
         if self.owes:
-            self.owed += [it for it in effects if it in self.by_effect and it not in self.never_owed]
+            self.owed += [it for it in effects if it in self.by_effect and not self.each_series[it]]
             effects = tuple([it for it in effects if it not in self.owed])
         return self._call(effects) if self.by_effect else None
 
