@@ -5,6 +5,8 @@ from __future__ import annotations
 import asyncio
 from contextlib import suppress
 
+import pytest
+
 from livesteer.model.errors import SteeringError
 from tests.races.support import steer
 from tests.races.test_accounts import Binding, allowance_of, share_of_binding
@@ -117,10 +119,13 @@ def test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget(boot
     assert world.job.ranks[0].spent.total() < 0.05 * 25 + 0.2
 
 
-def test_a_series_of_a_handler_that_has_grown_dear_runs_whole_and_is_charged_to_its_user(boot):
+@pytest.mark.parametrize("has_run", [False, True])
+def test_a_series_of_a_handler_far_above_its_price_runs_whole_and_is_charged_to_its_user(boot, has_run):
     world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2}), **SMALL)
     world.run(1)
-    time_as_cheap(world, user := world.user("ann").ready(), "compute")
+    user = world.user("ann").ready()
+    if has_run:
+        time_as_cheap(world, user, "compute")
     schedule(user, "compute", steps := range(200, 1000, 40))
     world.run(26)
     assert list(world.job.ranks[0].spent) == list(steps)

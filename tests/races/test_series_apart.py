@@ -81,6 +81,19 @@ def test_ranks_that_meet_have_the_values_and_effects_of_the_least_time(boot, mon
     assert np.array_equal(*both)
 
 
+def test_a_reaction_sees_equal_values_and_does_not_run_while_its_series_is_level(boot):
+    def declare(toy):
+        Forced.declare(toy)
+        toy.heard = []
+        toy.steering.react("applied", lambda: toy.heard.append((toy.step, toy.sea["tide"])))
+
+    world, _, _ = following(boot, parted_from=0, declare=declare)
+    go_to(world, 900)
+    first, second = [it.heard for it in world.job.ranks]
+    assert first == second == world.replay(900).ranks[1].heard
+    assert [step for step, _ in first if 201 < step <= 300] == [250]  # There a rank has assigned to the parameter.
+
+
 def test_ranks_that_agree_at_only_some_steps_have_the_same_effects(boot):
     """At step 300 the series leaves a level stretch, but only on the rank that is ahead."""
     world, _, _ = following(boot, parted_from=0, agrees_at=range(1, 1000, 2))

@@ -763,7 +763,8 @@ class Commands:
 
     def _follow_plans(self) -> None:
         self._plans_step = self.timeline.step
-        time = self._plans.read_time((self.timeline.time_before, self._given_time), self.solver_agrees)
+        meets_anyway = self.solver_agrees or self._plans.may_cause(self._reactions.by_effect)
+        time = self._plans.read_time((self.timeline.time_before, self._given_time), meets_anyway)
         if time is None:
             return
         self._applier.begin_batch(several=False)

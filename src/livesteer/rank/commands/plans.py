@@ -1,9 +1,9 @@
 """The series that parameters follow. All ranks hold the same plans.
 
-Ranks' clocks may round apart. Those of a solver that calls `agree` meet at every step, and read each series at the
-least of their times. A meeting would cost other solvers the lead that their ranks have, so each rank reads by its own
-time, in a replay too. A series then has its effects at every step, so that no clock can make those differ, and the
-ranks meet only where one ends.
+Ranks' clocks may round apart. Ranks that meet anyway, in `agree` or after a series' reaction, read each series at the
+least of their times. A meeting would cost others the lead that they have, so each of those reads by its own time, in a
+replay too. A series then has its effects at every step, so that no clock can make those differ, and the ranks meet
+only where one ends.
 """
 
 from __future__ import annotations
@@ -97,10 +97,10 @@ class Plans:
             if part.stock:
                 self._end_those_of(part)
 
-    def read_time(self, own: Times, solver_agrees: bool) -> float | None:
+    def read_time(self, own: Times, meets_anyway: bool) -> float | None:
         """The time to go by at this step. Collective. It is None on all ranks if they have met, and one has none."""
         plans = self.running.values()
-        self._by_own_clocks = not solver_agrees and all([it.command.format >= OWN_CLOCKS_FORMAT for it in plans])
+        self._by_own_clocks = not meets_anyway and all([it.command.format >= OWN_CLOCKS_FORMAT for it in plans])
         if self._by_own_clocks:
             end = min([_end_of(it) for it in plans])
             judged = self.times.compare(own, end)[1]

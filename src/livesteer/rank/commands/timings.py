@@ -1,4 +1,4 @@
-"""What each handler's last call took here. It prices the schedules of a gateway that has not timed the handler itself."""
+"""What each handler's last call took here. It prices the schedules of a gateway that has not timed the handler."""
 
 from __future__ import annotations
 
