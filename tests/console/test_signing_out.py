@@ -69,6 +69,17 @@ def test_a_page_that_was_given_a_token_over_https_outlasts_the_job(start_cluster
         console.shows("#state", "running")
 
 
+def test_a_tab_that_holds_a_token_from_an_earlier_release_trades_it_and_can_sign_out(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH)
+    console = Console(page).open(cluster)
+    page.evaluate("token => (sessionStorage.secret = token)", cluster.token)
+    page.reload()
+    tile = cluster.urls[0] + tile_of(console.drawn())
+    assert page.evaluate("sessionStorage.secret") != cluster.token and status_of(page, tile) == 200
+    console.press("Sign out")
+    wait_until(lambda: status_of(page, tile) == 403)
+
+
 def test_a_sign_out_during_an_outage_says_so_and_is_delivered_later(start_cluster, page):
     cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH)
     console = Console(page).open(cluster)

@@ -52,7 +52,7 @@ export class Login {
   }
 
   accepted({ user, key, lasting_key, receipt }) {
-    if (this.#given === null) return;
+    if (this.#given === null && !lasting_key) return; // The tab has logged in with its own key.
     const visit = (localStorage[RECEIPT + receipt] = localStorage[visitOf(user)] ??= randomName());
     Object.assign(sessionStorage, { user, secret: (IS_TLS && lasting_key) || key, visit });
     this.#given = null;
