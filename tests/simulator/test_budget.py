@@ -123,6 +123,16 @@ def test_so_it_is_while_couriers_stage_the_batches(overload):
     assert staging
 
 
+def test_an_expensive_answer_that_came_late_is_not_computed_again():
+    """An agent's thread takes turns with four ranks, so each call takes five times as long as its work."""
+    with started("frames on shared cores, three gateways", Costs(view_s=0.1)) as world:
+        user = world.user("user", (0,)).ready()
+        for _ in range(4):
+            user.call(lambda run: slow_view(run, world.random))
+            world.run(5)
+        assert not world.roles["gateway0"].counters["queries_retried"]
+
+
 @pytest.mark.parametrize("fetch_s", [0.002, 0.008])
 def test_a_fetch_that_blocks_is_held_to_the_budget(fetch_s):
     with started("ordinary", Costs(fetch_s=fetch_s, query_s=8e-6)) as world:

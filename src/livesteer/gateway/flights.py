@@ -20,6 +20,7 @@ from typing import Any, Protocol
 from msgspec import Raw
 from msgspec.structs import replace
 
+from livesteer.budget.scheduler import DEAR
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.boarding import Boarding
 from livesteer.gateway.flight import BOARDING, FOLLOWING, LANDED, SENT, STRANDED, Flight, Item
@@ -294,12 +295,15 @@ class Flights:
         return tally.mark is not None and self._finished_sent_at > tally.sent_at
 
     def _is_stale(self, flight: Flight, tally: Tally, now: float) -> bool:
-        """Whether something has held it up until its step is old, and there is time and room for another trip."""
+        """Whether something has held it up until its step is old, and there is time and room for another trip.
+
+        An expensive query is never repeated only to be fresher, since a second try is let in whatever its user owes.
+        """
         run_state = self._run_state
         took_s = now - tally.sent_at
         work_s = sum([it.cost_s for item in flight.items if (it := tally.answers[item.number])])
         usual_s = max(_STALE_S, run_state.vitals.step_s) + 3 * max(work_s, flight.work_s)
-        if flight.tries or took_s < usual_s:
+        if flight.tries or took_s < usual_s or flight.bill.job.tier is DEAR:
             return False
         admission = self._admission
         mark = tally.mark
