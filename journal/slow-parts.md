@@ -63,7 +63,7 @@ So a parent now reads the kernel's count of retransmissions, less the needless o
 Loss breaks connections, and each new one had looked sound. The price is that a healed link stays named until it has carried a few hundred packets, and an agent that only tries it now and then may stay away for many minutes.
 Two sound nodes were named too, while the gateway still was. A station's link at 1 Mbit/s still missed in the one run, before that last change: p99 was 2.2 to 3.1 s, and it was named after 14 s.
 
-The ranks answer for 10 s once queries keep coming too late for frames. That outlasted a slow station that had been left, and lapsed every 10 s behind one that couldn't be. Now only the late nodes are told, and each holds it until its way up changes or is quick.
+The ranks answer for 10 s once queries keep coming too late for frames. That outlasted a slow station that had been left, and lapsed every 10 s behind one that couldn't be. Now only the late nodes are told, and each holds it until its way up changes or is quick. The hold has since been cut to 3 s, because [it outlasted a slow gateway too](lucky-seeds.md).
 
 Waits for halos count as work, since the library can't see them. A client that only subscribes seldom has a request waiting, so it seldom times its gateway.
 

@@ -11,4 +11,4 @@ until the next that is asked for or due, which is long enough. Having ranks hold
 
 **Test.** `test_a_gather_can_begin_over_slow_links` in `tests/station/test_links.py`.
 
-**Cost.** For those 10 s all queries are answered by the ranks.
+**Cost.** For that time all queries are answered by the ranks. It is [now 3 s](../lucky-seeds.md), and is renewed while the way is slow.

@@ -22,8 +22,8 @@ With all gateways slow, the agent's wait passes 10 of 10.
 
 **What is left.** In 2 of those 14, a client still leaves at the onset and comes back.
 
-**A later attempt was undone.** Counting a frame that is lost on a slow trip as two cut the seeds in which a client leaves from 4 of 60 to 1. But a flood of dear views then added 6.1% in `tests/simulator/test_budget.py`. Other changes of timing have made seed 7 pass, so seed 13 now shows the bug, as do stations that are 130 ms away.
+**A later attempt was undone.** Counting a frame that is lost on a slow trip as two cut the seeds in which a client leaves from 4 of 60 to 1. But a flood of dear views then added 6.1% in `tests/simulator/test_budget.py`. Other changes of timing have made seeds 7 and 13 pass, but a client still leaves in 5 of 40 seeds. [Three more rules did not end that](../lucky-seeds.md).
 
-**Test.** That test, in `tests/simulator/test_slow_parts.py`. Its first seed now allows no move at all, which had been an expected failure. Two seeds that the release fails are added, and seed 7 is expected to fail.
+**Test.** That test, in `tests/simulator/test_slow_parts.py`. Its first seed now allows no move at all, which had been an expected failure. Seeds that have failed before are added. With stations that are 130 ms away every seed tried fails, so that case is the expected failure.
 
 **Cost.** An agent leaves a slow station 0.85 s later. A query that one working gateway has lost is repeated after two thirds of its timeout, not one.

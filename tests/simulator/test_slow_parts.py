@@ -161,9 +161,6 @@ def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
         assert not site.moves and not site.client_moves()
 
 
-OVERDUE = unmet("bug 911: until the ranks answer, a query can lose frame after frame, which sends its client away")
-
-
 @pytest.mark.parametrize(
     ("role", "first_moves", "seed"),
     [
@@ -171,7 +168,7 @@ OVERDUE = unmet("bug 911: until the ranks answer, a query can lose frame after f
         ("station", 0, 5),
         ("gateway", 0, 1),
         ("station", 0, 7),
-        pytest.param("station", 0, 13, marks=OVERDUE),
+        ("station", 0, 13),
     ],
 )
 def test_nobody_moves_when_all_ways_are_equally_slow(role, first_moves, seed):

@@ -22,7 +22,7 @@ from livesteer.wire import codec, tree
 _decode_catalogue = codec.decoder(Catalogue).decode
 _SHORT_S = 1.0
 _AHEAD_MAX, _AHEAD_BYTES_MAX = 8, 1 << 20  # So many labels, each of this size, may wait in an outbox for slower ranks.
-_FRAMELESS_S = 10.0
+_FRAMELESS_S = 3.0  # Every client waits for steps during this hold, so it is short, and is renewed while it is needed.
 
 
 @lru_cache(8)
@@ -94,7 +94,7 @@ class NodeRanks:
     def note_frames_missed(self) -> None:
         """Have the ranks answer for a while, so that each frame that they keep lasts longer."""
         if self.board:
-            self.board.signal(board.FRAMELESS_UNTIL, monotonic(), _FRAMELESS_S)
+            self.board.signal(board.FRAMELESS_UNTIL, monotonic(), _FRAMELESS_S + self.state().step_s)
 
     def note_slow_way(self) -> None:
         """Frames that have been missed would be missed again."""

@@ -1,0 +1,62 @@
+# Three tests that depended on a lucky seed
+
+## The problem
+
+Three seeded simulator tests that pass in release f1502234 began to fail. One bisected to the commit that made [every link name its release](one-protocol.md).
+That commit added collectives and made some messages longer, so it could have changed behaviour, or only moved the simulator's random draws.
+We ran each test with seeds 0 to 19 on both versions. They fail about equally often, so the faults were old, and the tests' own seeds had happened to miss them.
+
+| Test | Seeds of 20 that fail in f1502234 | Before these fixes | After |
+|---|---|---|---|
+| A flood of expensive views through three gateways is held to the budget | 9 | 9 | 6 |
+| A distant gateway is named, left and returned to | 13 | 12 | 0 |
+| Nobody moves when all stations are slow | 1 | 3 | 3 |
+
+## An expensive view was computed twice
+
+A gateway asks again, once, if an answer took longer than a step plus three times its work, because the answer's step is then old.
+But an agent's thread that shares a core with four ranks needs nearly five times its work. So a correct answer to a 0.3 s view was sometimes thrown away.
+A second try is let in whatever its user owes, and that one extra call raised the overhead from 4.8% to 6.1%.
+
+**The rule.** An expensive query is never repeated only to be fresher. Its reply still names its step. The cost is that a query of over 20 ms which a stall has held up now returns the older step.
+Raising the factor of three was the other option. That would only move the fault to more crowded cores.
+
+**Test.** `test_an_expensive_answer_that_came_late_is_not_computed_again`. Without the rule, three of its four calls are repeated.
+
+**What is left.** No seed now exceeds 5% over the lasting 25 s, where four did. Six seeds still fail other checks:
+
+- Five exceed the limit for the flood's first 5 s. In each, a view waits for the agent's thread until its frame has gone. The model of cores charges the whole 0.3 s before the view reads anything, whereas a real view stops at its first read of a lost field. A real view that computes for long before it reads would waste that time too.
+- One serves too little. Each gateway admits one such view in about 25 s, so the count in a window of 25 s is coarse.
+
+## One slow gateway took frames from everybody for ten seconds
+
+When a solver's own view loses a frame on a slow trip, its gateway has the ranks [stop keeping fresh frames](bugs/bug-185-no-gather-over-slow-links.md).
+An agent renews that hold while its way up is slow, and ends it when it moves to another station. It can't see that clients have left a slow gateway.
+They left within 2 s, but the hold ran for its whole 10 s, and the p99 at the sound gateways was 61 ms, not 5.
+
+**The rule.** The hold lasts 3 s and one step. A slow way still renews it, and so does each further loss.
+Two options were not built. A message that ends the hold would change the protocol. Forbidding an outlying gateway to ask would leave a client that knows only that gateway with no answers.
+
+That client pays for the shorter hold, since it lapses and a view must lose a frame to renew it. These are three seeds of 40 s, with two views a second and 80 ms of delay each way:
+
+| Waits in seconds | Median | 90th percentile | Longest |
+|---|---|---|---|
+| A hold of 10 s | 0.79 to 0.85 | 1.00 to 1.11 | 1.23 to 1.45 |
+| A hold of 3 s | 0.74 to 0.83 | 1.09 to 1.17 | 1.42 to 1.83 |
+
+All of those views were answered. With all stations slow, the two holds gave the same figures.
+
+## A client still leaves when all stations turn slow
+
+This case was an expected failure for [bug 911](bugs/bug-911-needless-moves-when-all-are-slow.md), and failed by passing. Its seed 13 is now a plain case, but the bug is not fixed.
+Even after the ranks have taken over the answering, each request for a frame pushes out an older one, and a view can lose six in a row.
+
+| Tried, and not kept | Seeds of 40 in which a client leaves |
+|---|---|
+| No change | 5 |
+| The client gives more time to a gateway that has reported a lag | The same 5 |
+| A query that has lost a frame asks for another only while frames are fresh | 3 |
+| That, and it asks for the hold only then too | 2 |
+
+The last two gain too little to tell from chance, and none helps with stations that are 130 ms away. That case remains the bug's expected failure.
+Any change to a message's length can still make one of the other seeds fail, with a chance of about one in eight for each.
