@@ -264,3 +264,16 @@ def test_a_restore_into_another_folder_takes_the_log_from_its_home(site, used, t
 def test_a_copy_made_of_hard_links_starts_at_once(site, used):
     site.must("cp", "-al", used, copy := site.home / "copy")
     assert ack(copy, 1) == [2]
+
+
+@pytest.mark.parametrize("since", [0, 2])
+def test_a_restore_into_another_folder_can_be_repeated(site, used, since):
+    running = gateway(site, "old")
+    tool(site, "backup", site.home / "backup")
+    site.kill(running)
+    ack(used, since)
+    for name in ("new", "new", "third"):
+        site.folder = site.home / name
+        assert not restore(site, site.home / "backup")[1]
+    assert ack(site.folder, 1) == [2 + since]
+    assert refusal(used) and refusal(site.home / "new")

@@ -79,7 +79,7 @@ class Remains:
         found, control = marks.read_marks(marks.marks_in(folder, old)).values(), carried.end.control
         roots = {it.data_root for it in found if it.data_root.resolve() != (folder / "runs").resolve()}
         has_own_files = any((folder / "runs" / old.run_id).glob("gateway*"))
-        if not carried.is_sure and (has_own_files or not carried.theirs) and home.is_copy(folder, old):
+        if not carried.is_sure and (has_own_files or not carried.theirs) and not home.holds_end(folder, old):
             roots = set()  # They are the original's, whose log was not read.
         homes = [it / old.run_id for it in (*roots, folder / "runs")]
         is_same_log = control.epochs[-1] == epoch_of(old)

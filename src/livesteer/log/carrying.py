@@ -45,7 +45,7 @@ class Carried(NamedTuple):
 async def carry_log(folder: Path, old: Cluster, copy: Path) -> Carried:
     """Extends this copy of a backup, which has a scratch folder to itself."""
     found, are_current = marks.read_marks(marks.marks_in(folder, old)).values(), marks.are_current(folder, old)
-    is_used = not home.is_copy(folder, old)
+    is_used = home.holds_end(folder, old)
     with reading(copy) as ours:
         before = _end_of(ours)
         is_marked = is_used and are_current and any(it.position >= before.position for it in found)

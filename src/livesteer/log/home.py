@@ -65,6 +65,7 @@ class Home(Struct, frozen=True):
     data: Place  # holds the log's file
     folder: Place  # the run's folder, whose marks follow the log
     heir: int = 0  # the `marks.host_code` of the host that the log has been handed to, until its gateway starts
+    ended_in: Place | None = None  # the last home of a log that a restore into `folder` has ended
 
 
 class Is(Enum):
@@ -226,6 +227,14 @@ def is_copy(folder: Path, cluster: Cluster, log: Path | None = None) -> bool:
     return marks.is_unused_copy(folder, cluster)
 
 
+def holds_end(folder: Path, cluster: Cluster) -> bool:
+    """Whether this folder's log is the home, or was until a restore into another folder ended it."""
+    if not is_copy(folder, cluster):
+        return True
+    own = None if cluster.log.endpoints else _read(log_of(folder, cluster).resolve())
+    return bool(own and own.home and own.home.ended_in and own.home.ended_in.is_at(own.path.parent))
+
+
 def folder_of_home(folder: Path, cluster: Cluster) -> Path | None:
     """The folder in which the run last went on, if that is another one, can be read, and still holds the run."""
     home = None if cluster.log.endpoints else find(log_of(folder, cluster), folder, cluster).home
@@ -341,8 +350,10 @@ async def leave_for(restored: Path, folder: Path, cluster: Cluster) -> str:
     log, place = log_of(folder, cluster), Place.of(restored)
     is_in_reach = not cluster.log.endpoints and (os.path.exists(log) or not _marked_logs(folder, cluster))
     with suppress(SteeringError, OSError):
-        if is_in_reach and (old := _read(log)):
-            await _hand_over(old, folder, msgspec.msgpack.encode(Home(place, place)), cluster)
+        if is_in_reach and (old := _read(log.resolve())):
+            is_last = log.exists() and holds_end(folder, cluster)
+            home = Home(place, place, ended_in=Place.of(old.path.parent) if is_last else None)
+            await _hand_over(old, folder, msgspec.msgpack.encode(home), cluster)
             return f"{folder} takes no more commands. To go back, remove {restored}, and run `livesteer adopt` there."
     return f"Don't start the run in {folder} again. Its log can't be told of this restore."
 

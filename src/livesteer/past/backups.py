@@ -17,7 +17,7 @@ from pathlib import Path
 from msgspec import DecodeError
 
 from livesteer.log.disk import sync_folder, sync_tree
-from livesteer.log.home import is_copy
+from livesteer.log.home import holds_end
 from livesteer.log.marks import only_copied
 from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite_files import reading
@@ -74,7 +74,7 @@ def carry_past(cluster: Cluster, homes: list[Path], copy: Path, attempt: int) ->
         _pack_shares(database, [home / shares.FOLDER for home in homes], [])
         taker = _Taker(Store(database))
         copied = only_copied(folder := homes[-1].parent.parent, cluster)
-        if is_copy(folder, cluster):  # Its own files are of the time of copying.
+        if not holds_end(folder, cluster):  # Its own files are of the time of copying.
             copied = {index for index, own in enumerate(files) if all(it.is_relative_to(homes[-1]) for it in own)}
         held = [taker.from_files(it, attempt) * (index not in copied) for index, it in enumerate(files)]
         taker.from_files(seeds, attempt)
