@@ -23,7 +23,7 @@ Raising the factor of three was the other option. That would only move the fault
 
 **Test.** `test_an_expensive_answer_that_came_late_is_not_computed_again`. Without the rule, three of its four calls are repeated.
 
-**What is left.** No seed now exceeds 5% over the lasting 25 s, where four did. Six seeds still fail other checks:
+**What is left.** No seed now exceeds 5% over the lasting 25 s, where five did. Six seeds still fail other checks:
 
 - Five exceed the limit for the flood's first 5 s. In each, a view waits for the agent's thread until its frame has gone. The model of cores charges the whole 0.3 s before the view reads anything, whereas a real view stops at its first read of a lost field. A real view that computes for long before it reads would waste that time too.
 - One serves too little. Each gateway admits one such view in about 25 s, so the count in a window of 25 s is coarse.
