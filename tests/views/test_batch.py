@@ -52,7 +52,8 @@ def test_a_batch_passes_through_ranks_agents_and_stations():
     mesh = Mesh(1)
     asked, parts = [*one_of_each(mesh), planned(mesh.spec, f"{__name__}:Count")], mesh.deal(8, bounds=True)
     questions = packed(mesh.spec, asked) + batch.pack(-7, "gone#0", *asked[0])
-    assert (batch.numbers(questions), batch.keys(questions)) == ([*range(7), -7], {mesh.spec.key, "gone#0"})
+    assert batch.numbers(questions) == [*range(7), -7]
+    assert {bytes(key).decode() for _, key, *_ in batch._questions(questions)} == {mesh.spec.key, "gone#0"}
     ranks = [batch.answer(questions, {mesh.spec.key: it}.get) for it in on_nodes(mesh.spec, parts, 8)]
     found = batch.split([batch.merge([batch.join(ranks[:5]), batch.join(ranks[5:])], questions)])
     alone = batch.split([batch.answer(questions, {mesh.spec.key: on_nodes(mesh.spec, parts, 1)[0]}.get)])

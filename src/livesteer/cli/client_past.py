@@ -11,6 +11,7 @@ import click
 
 from livesteer.cli.client_commands import follow, wait_option
 from livesteer.cli.client_options import connected
+from livesteer.cli.client_replies import out_option, present
 from livesteer.cli.client_schedules import read_line
 from livesteer.cli.client_words import FreeCommand, parse_arguments
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
@@ -107,16 +108,11 @@ def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -
 @click.option("--at-step", type=int, help="The newest reply at or before this step.")
 @click.option("--at-time", type=float, help="Or this model time.")
 @order_option
-@click.option("--out", type=_OUT, help="Write or replace a .npz, .nc or .tif.")
+@out_option
 @connected
 def recorded(run: Run, as_json: bool, name: str, out: Path | None, **moment: Any) -> None:
     """Read one of a record's replies, by default the newest."""
-    from livesteer.cli import client_output as output
-
-    reply = run.recorded(name, **moment)
-    if out:
-        output.save(reply, out) if out.suffix == ".npz" else reply.save(out, overwrite=True)
-    output.print_json(output.reply_fields(reply)) if as_json else output.show_reply(reply)
+    present(run.recorded(name, **moment), allow_partial=True, out=out, as_json=as_json)
 
 
 @click.command()

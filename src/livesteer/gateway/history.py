@@ -16,7 +16,6 @@ if TYPE_CHECKING:
 
 HISTORY_MAX, HISTORY_BYTES_MAX = 10_000, 8 << 20
 _AT_ONCE = 256  # entries, between which the gateway serves others
-_decode_command = codec.decoder(Command).decode
 
 
 class Forcings:
@@ -39,7 +38,7 @@ class Forcings:
             while self._read < log.saved:
                 entries = await log.entries(self._read, min(log.saved - self._read, _AT_ONCE), HISTORY_BYTES_MAX)
                 for entry, outcome in zip(entries, await log.outcomes(self._read, len(entries)), strict=True):
-                    self._take(_decode_command(entry.body), outcome)
+                    self._take(codec.decode_command(entry.body), outcome)
                 self._read += len(entries)
                 await asyncio.sleep(0)
             for index, action in (await log.actions([it for it in self._scheduled if it not in log.scheduled])).items():
@@ -89,7 +88,7 @@ async def _page(log: CommandLog, request: api.History) -> api.Records:
         count = max(min(len(entries), count * 7 // 8), 1)
         entries = await log.entries(after := head - count, count, HISTORY_BYTES_MAX)
     known = {it.index: it for it in await log.outcomes(after, len(entries))} if entries else {}
-    commands = {entry.index: _decode_command(entry.body) for entry in entries}
+    commands = {entry.index: codec.decode_command(entry.body) for entry in entries}
     actions = await log.actions([index for index, it in commands.items() if not it.key and it.name in (SCHEDULE, LOST)])
     records = []
     for index, by in commands.items():
@@ -116,5 +115,5 @@ async def _still_to_run(log: CommandLog, request: api.History) -> api.Records:
         raise BadRequest(
             f"the schedules take over {HISTORY_BYTES_MAX >> 20} MiB; ask with after=0, then after each answer's last"
         )
-    records = [api.Record(it.index, _decode_command(it.body), log.action_of(it.index)) for it in entries]
+    records = [api.Record(it.index, codec.decode_command(it.body), log.action_of(it.index)) for it in entries]
     return api.Records(request.id, records, log.head, cut)

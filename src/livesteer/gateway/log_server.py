@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.tallies import Tallies
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Command, Script
+from livesteer.model.entries import Script
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.tree import details
 from livesteer.wire import codec, tree
@@ -101,7 +101,7 @@ class LogServer:
             undone = {*log.skipping, *log.skipping.values()}
             script.actions = {at: it for at, it in log.actions_from(request.actions_from).items() if at not in undone}
             for index in script.actions.keys() & log.with_orders:
-                script.firings[index] = codec.decoder(Command).decode((await log.entries(index - 1, 1))[0].body)
+                script.firings[index] = codec.decode_command((await log.entries(index - 1, 1))[0].body)
             script.of_format_1 = await log.saved_in_format_1() if known else 0
         script.unsure, script.upgraded = log.unsure, log.upgraded
         script.holds = log.holds

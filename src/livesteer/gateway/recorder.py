@@ -79,7 +79,7 @@ class Recorder:
                 steps.append((await log.outcomes(last - 1, 1))[0].step or 0)
             if last := next((it for it in range(log.head, log.saved, -1) if it not in skipped), 0):
                 (entry,) = await log.entries(last - 1, 1)
-                steps += [codec.decoder(Command).decode(entry.body).after_step or 0, held_until(log.holds, last)]
+                steps += [codec.decode_command(entry.body).after_step or 0, held_until(log.holds, last)]
             self._repeated = attempt, max(steps)
         return max(self._repeated[1], log.acted_step)
 
@@ -235,7 +235,7 @@ class Recorder:
             await self.repeats_until()
         if attempt > 1 and log.head > log.saved >= self._next[0]:
             (entry,) = await log.entries(log.saved, 1)
-            self._next = entry.index, codec.decoder(Command).decode(entry.body).after_step or -1
+            self._next = entry.index, codec.decode_command(entry.body).after_step or -1
         receipts, outcomes = self.receipts.ready()
         self.receipts.watch()
         if receipts and self._is_my_turn(receipts[-1]):

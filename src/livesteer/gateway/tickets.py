@@ -14,14 +14,12 @@ from typing import TYPE_CHECKING
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.recorder import Recorder
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Command, Outcome
+from livesteer.model.entries import Outcome
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.wire import api, codec
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
-
-_decode_command = codec.decoder(Command).decode
 
 
 class Tickets:
@@ -95,5 +93,5 @@ class Tickets:
             await log.refresh()
         if not 1 <= index <= log.head:
             return False
-        found = _decode_command((await log.entries(index - 1, 1))[0].body)
+        found = codec.decode_command((await log.entries(index - 1, 1))[0].body)
         return (found.client, found.seq) == (client, seq)

@@ -27,6 +27,7 @@ from livesteer.front.tokens import (
     revoke_digests,
     revoked_digests,
 )
+from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -84,11 +85,7 @@ def write_json(path: Path, content: Any, lasts: bool = True) -> None:
 def sync_files(folder: Path, *names: str) -> None:
     """For the files that hold a run's identity: without them its log can't be opened after a power cut."""
     for path in [*(folder / name for name in names), folder]:
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_folder(path)
 
 
 def new_identity() -> tuple[str, str]:

@@ -23,7 +23,7 @@ class Target:
 
     def __init__(self, path: Path, run_id: str) -> None:
         self.path = path
-        self._run_id, self._identity = run_id, _identity(path)
+        self._identity = _identity(path)
         self.last = 0  # the position of its last record
         if Path(f"{path}-wal").exists() or marks.mark_beside(path).exists():
             raise UsageError(f"{path} is a log in use; export to another path")

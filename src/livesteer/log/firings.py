@@ -33,7 +33,6 @@ from livesteer.wire import codec
 
 _CHANGING_NOTHING = (DEFINE, TRACK, RECORD, ALARM, *PAUSING)  # An alarm changes the run only by its firing.
 _NAMED_MAX = 50
-_decode = codec.decoder(Command).decode
 
 
 def to_retest(
@@ -45,7 +44,7 @@ def to_retest(
 ) -> frozenset[int]:
     """The firings to skip and test anew. `orders` are the entries of `with_orders`, and a branch gives no `keep`."""
     control, skip = draft.control, {entry.index for entry, _ in skipping}
-    commands = {it.index: _decode(it.body) for it in orders if it.index not in control.skipped}
+    commands = {it.index: codec.decode_command(it.body) for it in orders if it.index not in control.skipped}
     firings = {index: it for index, it in commands.items() if not it.key and "alarm" in it.args}
     retested = {index for index, it in firings.items() if it.args["order"] in skip}
     for at, forget in [(at, it) for at, it in commands.items() if at in skip and it.name == FORGET]:
@@ -68,7 +67,7 @@ def first_changed(draft: Draft, skipping: Iterable[tuple[Entry, Outcome | None]]
     """The first step that these commands had changed."""
     first = math.inf
     for entry, outcome in skipping:
-        command = _decode(entry.body)
+        command = codec.decode_command(entry.body)
         does_nothing = command.name in _CHANGING_NOTHING or (command.name == GROUP and not command.parts)
         is_idle = entry.index in draft.state.scheduled or (not command.key and does_nothing)
         if not is_idle and (ran := draft.state.actions.get(entry.index, outcome)) and ran.status in RAN:

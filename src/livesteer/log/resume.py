@@ -290,7 +290,7 @@ def _skipping(draft: Draft, past: Past) -> dict[int, int]:
             continue
         skipping[entry.index] = 0
         if cancelled and (outcome is None or outcome.status == "applied"):
-            command = codec.decoder(Command).decode(entry.body)
+            command = codec.decode_command(entry.body)
             if not command.key and command.name == CANCEL and command.args["index"] in cancelled:
                 skipping[entry.index] = command.args["index"]
     return skipping

@@ -13,7 +13,7 @@ from livesteer.log.records import Damaged
 from livesteer.log.rules import Draft
 from livesteer.log.sqlite_files import check_not_parted, reading
 from livesteer.log.state import State
-from livesteer.model.entries import Command, Entry, Outcome, Progress, Script, genesis
+from livesteer.model.entries import Entry, Outcome, Progress, Script, genesis
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.wire import codec
 
@@ -108,7 +108,7 @@ class WholeLog:
         script = Script.of(self.run_id, self._entries[after : len(self._outcomes)], outcomes, state.control.skipped)
         script.actions = {index: it for index, it in self._actions.items() if it.step is not None}
         for index in script.actions.keys() & state.with_orders:
-            script.firings[index] = codec.decoder(Command).decode(self._entries[index - 1].body)
+            script.firings[index] = codec.decode_command(self._entries[index - 1].body)
         script.attempt, script.earlier, script.last_step = self._control.attempt, self._earlier, self._control.last_step
         script.of_format_1, script.unsure, script.upgraded = self._of_format_1, state.unsure, state.upgraded
         script.old_closings, script.lineage = state.last_closing, self._control.lineage

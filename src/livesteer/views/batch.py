@@ -40,26 +40,6 @@ from livesteer.views.common import PartsView
 from livesteer.views.formats import ERROR, IN_PYTHON, NOTHING, PARTS, QUESTION, RECORD, VALUE, Buffer, samples_of
 from livesteer.wire import codec
 
-__all__ = [
-    "Abort",
-    "Answer",
-    "answer",
-    "answer_staged",
-    "condense",
-    "finish",
-    "fit",
-    "join",
-    "keys",
-    "merge",
-    "numbers",
-    "offsets",
-    "pack",
-    "record",
-    "samplings",
-    "split",
-    "too_large",
-]
-
 PARTIAL_BYTES_MAX = 24 << 20  # of one node's answer to one question
 QUERY_BYTES_MAX = 40 << 20  # of the answers to one query, which is what a gateway lets one connection hold
 BATCH_BYTES_MAX = 63 << 20  # of one node's answers to a batch, which must fit in a message
@@ -100,10 +80,6 @@ def _kernel_of(path: str) -> int:
 
 def numbers(questions: Buffer) -> list[int]:
     return [number for number, *_ in _questions(questions)]
-
-
-def keys(questions: Buffer) -> set[str]:
-    return {str(key, "utf-8") for _, key, *_ in _questions(questions)}
 
 
 def samplings(questions: Buffer, samples_max: int) -> list[bytes]:

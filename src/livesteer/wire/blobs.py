@@ -15,7 +15,7 @@ from typing import Any, cast
 import numpy as np
 
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Blob, Command, Entry
+from livesteer.model.entries import Blob, Entry
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable, UsageError
 from livesteer.wire import bulk, codec, packed, secure
 
@@ -28,7 +28,6 @@ PATIENCE_S = 10.0  # for a gateway or agent that has gone silent
 _DOWNLOAD_S, _ACKNOWLEDGE_S = 30.0, 1.0
 _RETRY_S_MIN, _RETRY_S_MAX = 0.1, 2.0
 _DTYPE = re.compile(r"[<|](b1|[iu][1248]|f[248])")
-_decode_command = codec.decoder(Command).decode
 
 
 def load_of(uploads: list[Blob]) -> int:
@@ -67,7 +66,7 @@ def check_together(sizes: list[int]) -> None:
 def blobs_in(entries: list[Entry]) -> Iterator[tuple[int, list[Blob]]]:
     """With their entries' indices. Most entries need not be decoded."""
     for entry in entries:
-        if b"\xa4blob" in entry.body and (uploads := _decode_command(entry.body).uploads):
+        if b"\xa4blob" in entry.body and (uploads := codec.decode_command(entry.body).uploads):
             yield entry.index, uploads
 
 

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from livesteer.model.entries import Command
 from livesteer.model.region import Region
 
 LARGE_BYTES = 32 << 10  # so many are cheaper to pass by reference than to copy
@@ -87,3 +88,4 @@ encode = _ENCODER.encode
 encode_into = _ENCODER.encode_into
 encode_small_into = msgspec.msgpack.Encoder(enc_hook=_encode_small).encode_into  # or it raises LargeArray
 decode = decoder().decode
+decode_command = decoder(Command).decode

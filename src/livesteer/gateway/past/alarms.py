@@ -69,7 +69,7 @@ class _Watch(Struct):
         self.missed, self.missed_from, self.problem = self.missed + count, min(self.missed_from, first_step), problem
 
 
-_decode_command, _decode_watch = codec.decoder(Command).decode, codec.decoder(_Watch).decode
+_decode_watch = codec.decoder(_Watch).decode
 
 
 class _WithUnwritten:
@@ -231,7 +231,7 @@ class Alarms:
         repeated = max(run_state.applied, log.reopened) + 1, log.saved + 1
         for first, end in spans.union([*[(it, it + 1) for it in acted], repeated]):
             while first < end and (page := await log.entries(first - 1, end - first)):
-                if not all([_always_ends_alike(_decode_command(it.body)) for it in page]):
+                if not all([_always_ends_alike(codec.decode_command(it.body)) for it in page]):
                     return False
                 first += len(page)
         return True

@@ -22,8 +22,6 @@ from livesteer.wire.api import Seen
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
-_decode_command = codec.decoder(Command).decode
-
 
 class Placed(Struct):
     """One that the ranks have applied."""
@@ -75,7 +73,7 @@ class Book:
         log, orders = self._log, noted.copy()
         known = max([0, log.saved - BACKLOG_MAX, *[it.index for it in (*noted.live.values(), *noted.ended.values())]])
         entries = await _fetch(log.entries, list(range(known + 1, log.saved + 1)))
-        commands = {it.index: _decode_command(it.body) for it in entries}
+        commands = {it.index: codec.decode_command(it.body) for it in entries}
         indices = [index for index, it in commands.items() if not it.key and it.name in ORDER_KINDS]
         for it in await _fetch(log.outcomes, indices):
             if it.status == "applied" and self.counts(it.index, it.step, seen):
@@ -92,7 +90,7 @@ class Book:
         log = self._log
         async with self._lock:
             unread = log.with_orders[self._read :]
-            self.commands |= {it.index: _decode_command(it.body) for it in await _fetch(log.entries, unread)}
+            self.commands |= {it.index: codec.decode_command(it.body) for it in await _fetch(log.entries, unread)}
             for index in [it for it in unread if self.commands[it].name == GROUP]:
                 self.firings.setdefault(self.commands[index].args["order"], []).append(index)
             self._read += len(unread)

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.run_state import RunState
-from livesteer.model.entries import BACKLOG_MAX, Command, Outcome
+from livesteer.model.entries import BACKLOG_MAX, Outcome
 from livesteer.past.store import STEP_MAX
 from livesteer.wire import codec
 from livesteer.wire.api import Seen
@@ -21,7 +21,6 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _CHANGING = ("applied", "partial", "failed")
-_decode_command = codec.decoder(Command).decode
 
 
 class Cover(Enum):
@@ -72,5 +71,5 @@ class Coverage:
     async def _has_changed(self, index: int, outcome: Outcome) -> bool:
         if outcome.status not in _CHANGING or index in self._log.skipping:
             return False
-        commands = [_decode_command(it.body) for it in await self._log.entries(index - 1, 1)]
+        commands = [codec.decode_command(it.body) for it in await self._log.entries(index - 1, 1)]
         return any([it.key for command in commands for it in (command, *command.parts)])

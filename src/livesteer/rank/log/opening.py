@@ -26,7 +26,6 @@ from livesteer.model.entries import (
     FORMAT,
     TRACK,
     Blob,
-    Command,
     Entry,
     Outcome,
     Progress,
@@ -74,7 +73,7 @@ class Unsaved(Struct, frozen=True):
     def of(cls, entries: list[Entry]) -> Unsaved | None:
         if not entries:
             return None
-        made = cls(entries[0].index, entries[-1].index, codec.decoder(Command).decode(entries[0].body).after_step)
+        made = cls(entries[0].index, entries[-1].index, decode_command(entries[0].body).after_step)
         logger.warning("%s", made)
         return made
 
@@ -206,7 +205,7 @@ class LogSource:
         return script
 
     def _fetch_blobs(self, entries: list[Entry]) -> None:
-        needed = [codec.decoder(Command).decode(entry.body).uploads for entry in entries]
+        needed = [decode_command(entry.body).uploads for entry in entries]
         for blob in {blob.digest: blob for blobs in needed for blob in blobs}.values():
             if not self._client:
                 self.read_blob(blob)
