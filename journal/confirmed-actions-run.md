@@ -33,7 +33,7 @@ The script with the two real freezes now runs 12 of 12. An alarm's action never 
 ## The price
 
 - A handler whose cost leaps after it was timed can take the run past its budget, for as long as its confirmed actions last or until somebody cancels them.
-- Timings and debts belong to the gateway that took the commands. After that gateway restarts, or at another one, an undeclared handler is untimed again, and the user owes nothing.
+- Debts belong to the gateway that took the commands. After that gateway restarts, or at another one, the user owes nothing.
 - A reaction to a built-in command is still priced at 10 ms until it has been timed, since no gateway knows which effects have reactions.
 - A freeze inside a handler is charged to the action's user, who then can't schedule handlers for a while.
 
@@ -41,3 +41,21 @@ The script with the two real freezes now runs 12 of 12. An alarm's action never 
 
 - That a declared cost should be a floor under the timed one. A solver that declares a cautious cost would then lose dense schedules of calls that are known to be quick. So the declaration counts only until the first timing.
 - That a gateway's debts were always up to date. It paid them off only when a command came, so the status named a user as held back for as long as nobody sent one. The test of repayment found that.
+
+## What a tester found
+
+A model that had not written the rule tested it.
+
+**A handler that had been timed was refused as untimed.** This is a refusal of ordinary use, and the rule caused it. Only the gateway that had taken a command knew its time. After that gateway's restart, or at another of three, 287 of 288 schedules of a handler of 0.1 ms were rejected. A call in a pause didn't count either, though the error says to send the command once.
+
+| Option | Why not |
+|---|---|
+| Every gateway learns from every receipt | A restart would still forget, and a receipt doesn't name its command |
+| Store the timings in the log | It adds to the stored format, for numbers that go out of date |
+| **The ranks remember each handler's last call** | Chosen. They outlive any gateway, and already decide on each schedule |
+
+The ranks use their own timing only where the gateway has given no price, which costs that schedule one reduction. The timing counts only for the same regions, since ranks don't know the gateway's guess by size. It is one rank's time, so it is too low where ranks share a core, until the gateway has timed an action itself. All 288 are now confirmed, and a handler of 200 ms is still held to the budget.
+
+**What held.** In the simulator, 864 schedules of a `set`, and as many of a timed handler, were all confirmed: through one gateway and three, and after a resume. On real processes with three gateways, 96 of 96 schedules of a `set` with a reaction were confirmed, and so were 48 of 48 of an undeclared handler after each gateway's restart. All 158 confirmed calls ran, six of them for alarms, though the rank was frozen for 2 s inside the handler six times. Their user then could schedule nothing with effects for 218 s.
+
+**Left.** A built-in command whose reaction has never been timed is priced at 10 ms. Twenty schedules of one with a reaction of 200 ms are all confirmed and all run, where the debts had rejected most. To allow one at a time would refuse every timetable of such writes, and a reaction has no `cost_s`.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**The fix.** With no `agree`, [each rank reads a series by its own clock](../fewer-options.md), in a replay too. The tests are in `tests/races/test_series_apart.py`. No wrong value is left, but ranks still meet after each reaction, which can pass the budget.
+**The fix.** With no `agree` and no reaction, [each rank reads a series by its own clock](../fewer-options.md), in a replay too. The tests are in `tests/races/test_series_apart.py`. No wrong value is left, but ranks still meet after each reaction, which can pass the budget.
 
 The rest of this page is about the earlier design, and tests that it names may have gone.
 

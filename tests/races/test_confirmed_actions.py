@@ -77,7 +77,7 @@ def test_a_timing_says_nothing_of_a_far_larger_region(boot):
             self.mesh.command(self.dredge)
 
         def dredge(self, target, region: livesteer.Region):
-            pass
+            return self.rank  # The first rank has nothing in the region.
 
     def plan(region, step):
         return done(bo, lambda run: run.schedule("row", "dredge", {"region": region}, at_step=step)).status
