@@ -1,6 +1,7 @@
 """Gauges that clients add and delete, whose level is 100 times their id plus the step, and a gate that can jam."""
 
 import itertools
+import sys
 import time
 
 import numpy as np
@@ -9,13 +10,13 @@ import livesteer
 from livesteer import Field, Param
 
 
-def main():
+def main(more=0):
     steering = livesteer.attach(None)
     gauges = steering.points("gauges", domain=(0, 0, 16, 8), fields={"level": Field("m"), "flow": Field("m/s")})
-    ids, step = [10, 3, 8], 0
+    ids, step = [10, 3, 8, *range(100, 100 + more)], 0
 
     def place():
-        gauges.set_rows(np.array(ids, np.int64), np.array([(it, 4.0) for it in ids]).reshape(-1, 2))
+        gauges.set_rows(np.array(ids, np.int64), np.array([(it % 16, 4.0) for it in ids]).reshape(-1, 2))
 
     place()
     gauges["level"] = lambda: 100.0 * np.array(ids) + step
@@ -41,4 +42,4 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    main(*map(int, sys.argv[1:]))

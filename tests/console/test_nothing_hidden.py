@@ -213,3 +213,17 @@ def test_answers_have_their_own_file_names_and_a_partial_one_is_marked_on_the_ma
     console.form("water", "views/max", field="depth")
     console.send("Missing node1")
     page.wait_for_function("() => [...drawn].some((text) => /^max .* \\(partial\\)$/.test(text))")
+
+
+def test_a_plot_says_when_its_record_has_more_values_than_it_offers(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, command=[sys.executable, gauges.__file__, "1100"], budget=0.5)
+    with cluster.connect(timeout=60) as run:
+        for field in ("level", "flow"):
+            run.record(f"{field}s", "gauges", "values", {"field": field}, every=10).wait()
+    console = Console(page).open(cluster)
+    console.press("levels")
+    expect(page.locator(f"{LAST} option")).to_have_count(1103)
+    assert "offered" not in page.inner_text(LAST)
+    console.press("flows")
+    expect(page.locator(f"{LAST} option")).to_have_count(2048)
+    console.shows(LAST, "Only the first 2048 values are offered")

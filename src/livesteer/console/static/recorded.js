@@ -52,7 +52,9 @@ export class Recorded {
   }
 
   get note() {
-    return sentences(this.#ending, this.#series.note);
+    const isCut = this.#series.page?.ids && this.#offered.size === CHOICES_MAX;
+    const cut = isCut && `Only the first ${CHOICES_MAX} values are offered; \`livesteer series\` has them all`;
+    return sentences(this.#ending, cut, this.#series.note);
   }
 
   get subject() {
