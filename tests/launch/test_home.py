@@ -2,17 +2,20 @@
 
 from __future__ import annotations
 
+import asyncio
 import shutil
 import socket
 import sqlite3
-from contextlib import closing
+from contextlib import closing, contextmanager, suppress
 
 import pytest
 
 from livesteer.log import home, sqlite
+from livesteer.log.opening import etcd_store, with_credentials_in
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import Unavailable
 from tests.launch.test_moving import Log, ack, gateway, out_of_reach, restore, site, tool  # noqa: F401
+from tests.support.deployment import until
 
 # ruff: noqa: F811
 
@@ -277,3 +280,53 @@ def test_a_restore_into_another_folder_can_be_repeated(site, used, since):
         assert not restore(site, site.home / "backup")[1]
     assert ack(site.folder, 1) == [2 + since]
     assert refusal(used) and refusal(site.home / "new")
+
+
+def test_a_gateway_that_logs_its_own_replacement_hands_its_log_on_too(site, monkeypatch):
+    tool(site, "init", "--nodes", "localhost", "--gateway-hosts", "127.0.0.2")
+    ack(site.folder, 1)
+    old = gateway(site, "old")
+    tool(site, "replace", "127.0.0.2", "127.0.0.3")
+    old.wait(60)
+    shutil.copytree(site.folder.rename(site.home / "on the old machine"), site.folder)
+    on_machine(monkeypatch, "successor")
+    assert ack(site.folder, 1) == [2]
+
+
+@contextmanager
+def members(site, folder):
+    jobs = [site.role("log", "--dir", folder, "--index", it, name=f"log{len(site.jobs)}") for it in range(3)]
+    until(lambda: has_log(folder), "the log's members")
+    yield
+    site.end(*jobs)
+
+
+def has_log(folder):
+    async def read():
+        store = etcd_store(with_credentials_in(folder, load_cluster(folder)), 0)
+        try:
+            await store.read(1, 1)
+        finally:
+            await store.close()
+        return True
+
+    with suppress(Unavailable):
+        return asyncio.run(read())
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
+@pytest.mark.parametrize("goes_on", ["run", "copy"])
+def test_of_two_folders_with_the_disks_of_the_runs_etcd_only_one_goes_on(site, goes_on):
+    tool(site, "init", "--nodes", "localhost", "--gateway-hosts", "127.0.0.[2-4]")
+    with members(site, site.folder):
+        ack(site.folder, 1)
+    folders = {"run": site.folder, "copy": shutil.copytree(site.folder, site.home / "copy")}
+    with members(site, ahead := folders.pop(goes_on)):
+        assert ack(ahead, 1) == [2]
+    (site.folder,) = folders.values()
+    with members(site, site.folder):
+        assert str(ahead) in refusal(site.folder)
+        assert str(ahead) in tool(site, "backup", site.home / "backup", code=1)
+    assert str(ahead) in tool(site, "backup", site.home / "backup", code=1)
+    with members(site, ahead):
+        assert ack(ahead, 1) == [3]

@@ -12,6 +12,7 @@ from tests.simulator.homes import Operator, Reckless
 
 SEEDS = range(*map(int, os.environ.get("LIVESTEER_TEST_HOMES", "0-24").split("-")))
 ONCE_FORKED = [280, 447]  # Two copies of one handover each went on.
+ONCE_LOST = [217, 218, 424]  # A second restore passed over the folder of the first, which was out of reach.
 TURNS = 40
 
 
@@ -30,7 +31,7 @@ def test_a_careless_operator_loses_no_acked_command_in_silence(tmp_path, seed):
     assert play(tmp_path, seed)["acked"]
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *ONCE_LOST}))
 def test_nor_does_one_who_copies_a_handover_again_and_keeps_the_home_that_a_restore_left(tmp_path, seed):
     assert play(tmp_path, seed, Reckless)["acked"]
 

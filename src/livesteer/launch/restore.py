@@ -64,6 +64,11 @@ class Remains:
             if is_own := epoch_of(old) == start.control.epochs[-1]:
                 is_own_end_known.append(carried.is_sure)
             self._carry_past(folder, old, copy, carried, is_open and is_own)
+            if (later := home.restored_into(folder, old)) and not self._is_read(later, old):
+                self._losses.append(
+                    f"The run was restored into {later}, which can't be read from here. Whatever it has acked there is "
+                    f"lost. If that was a rehearsal, run `livesteer adopt` in {folder} first."
+                )
         # Where that log is out of reach, an earlier restore that had all of this backup has answered for its end.
         if is_open and not any(
             is_own_end_known or (_began_from(self._backup, start.position, *it) for it in self._places)
@@ -72,6 +77,11 @@ class Remains:
                 f"The run's gateways may have gone on after {self._backup} was taken, and their log can't be read from "
                 "here. So what they have acked or recorded since can't all be named."
             )
+
+    def _is_read(self, later: Path, old: Cluster) -> bool:
+        """This machine may have an older folder of its own at that path."""
+        newer = [folder for folder, it in self._places if it.layout.generation > old.layout.generation]
+        return later in [it.resolve() for it in newer]
 
     def _carry_past(self, folder: Path, old: Cluster, copy: Path, carried: Carried, is_open: bool) -> None:
         if carried.has_parted and not carried.lacks:

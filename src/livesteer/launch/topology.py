@@ -130,6 +130,13 @@ async def replace_host(
     before = slots_on(cluster, new)
     member = dict(slots_on(cluster, old)).get("log")
     planned, trouble = None, "none answers"
+
+    async def write_down() -> None:
+        """No successor starts before the folder names it. `tend` gives the log only to a spare that shares it."""
+        if is_lone and by_hand and has_lone_gateway(stored := load_cluster(folder), old):
+            await home.hand_on(folder, stored, marks.host_code(cluster, 0))
+        update_folder(folder, cluster.topology)
+
     while True:
         gateway = await calls.swap_with_a_gateway(cluster)
         if cluster.topology == planned:
@@ -154,15 +161,13 @@ async def replace_host(
             )
             if is_lone:
                 disown(run_folder(folder, cluster) / "gateway0")
-            if is_lone and by_hand:  # `tend` gives the log only to a spare that shares it.
-                await home.hand_on(folder, load_cluster(folder), marks.host_code(planned, 0))
-            update_folder(folder, planned)
+            await write_down()
             parents = [*cluster.all_stations, *(place.tree for place in cluster.gateways)]
             await asyncio.gather(*(calls.swap(cluster, it, _GLANCE_S) for it in parents))
         if cluster.topology == planned:
             break
         await asyncio.sleep(0.1)
-    update_folder(folder, cluster.topology)
+    await write_down()
     return [slot for slot in slots_on(cluster, new) if slot not in before]
 
 

@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from livesteer.log import chain, home, marks
+from livesteer.log import chain, home, marks, twins
 from livesteer.log.command_log import CommandLog
 from livesteer.log.export_target import Target
 from livesteer.log.marks import marks_in
@@ -86,6 +86,8 @@ async def export_run(
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
         is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
+        if doubts_copy and not is_wanted and (theirs := twins.marks_of_twins(Path(folder), cluster)):
+            await chain.check_marks(store, marks.read_marks(theirs), etcd_name(cluster))
         if source.acked is None and not is_wanted:
             source = _held_against_home(source, Path(folder), cluster, doubts_copy)
             homes[:0] = source.at_home

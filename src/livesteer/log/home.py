@@ -145,7 +145,7 @@ def find(log: Path, folder: Path, cluster: Cluster) -> Found:
             state = Is.LEVEL
             break
         path = log_path(cluster, home.data.path).resolve()
-        is_first = not (own.home or way[1:]) and _cluster_in(home.folder.path, cluster)
+        is_first = not (own.home or way[1:]) and cluster_in(home.folder.path, cluster)
         is_yet_to_begin = is_first and not _marked_logs(home.folder.path, cluster)
         other = _read(path) if os.path.exists(path) or is_yet_to_begin else None
         if not other or path in [it.path for it in way]:
@@ -190,12 +190,12 @@ def _first_home(folder: Path, cluster: Cluster) -> Home | None:
     """
     machine, _, path = cluster.written_in.partition(":")
     log = log_of(first := Path(path), cluster)
-    if path and _cluster_in(first, cluster):
+    if path and cluster_in(first, cluster):
         return _implied(log, first) if log.exists() or not first.samefile(folder) else None
     return _implied(log, first) if machine == socket.gethostname() and marks.is_unused_copy(folder, cluster) else None
 
 
-def _cluster_in(folder: Path, cluster: Cluster) -> Cluster | None:
+def cluster_in(folder: Path, cluster: Cluster) -> Cluster | None:
     """That folder's, if it can be read and holds the same run."""
     with suppress(UsageError):
         if (theirs := load_cluster(folder)).run_id == cluster.run_id:
@@ -213,7 +213,7 @@ def _holds(own: _File, other: _File) -> bool:
 
 def _has_newer_layout(found: Found, cluster: Cluster) -> bool:
     """Whether the home's folder has had a restore, a move or a replacement that this copy lacks."""
-    theirs = found.state is not Is.HOME and found.home and _cluster_in(found.home.folder.path, cluster)
+    theirs = found.state is not Is.HOME and found.home and cluster_in(found.home.folder.path, cluster)
     ages = [(it.layout.generation, it.layout.version) for it in (cluster, theirs or cluster)]
     return ages[1] > ages[0]
 
@@ -235,12 +235,18 @@ def holds_end(folder: Path, cluster: Cluster) -> bool:
     return bool(own and own.home and own.home.ended_in and own.home.ended_in.is_at(own.path.parent))
 
 
+def restored_into(folder: Path, cluster: Cluster) -> Path | None:
+    """The other folder whose restore has ended this log. No other home has its data at the top of its folder."""
+    home = None if cluster.log.endpoints else find(log_of(folder, cluster), folder, cluster).home
+    return home.folder.path if home and home.data == home.folder else None
+
+
 def folder_of_home(folder: Path, cluster: Cluster) -> Path | None:
     """The folder in which the run last went on, if that is another one, can be read, and still holds the run."""
     home = None if cluster.log.endpoints else find(log_of(folder, cluster), folder, cluster).home
     marked = {it.data_root.parent for it in marks.read_marks(marks.marks_in(folder, cluster)).values()}
     others = [home.folder.path] if home else sorted(marked)
-    return next((it for it in others if _cluster_in(it, cluster) and not it.samefile(folder)), None)
+    return next((it for it in others if cluster_in(it, cluster) and not it.samefile(folder)), None)
 
 
 def has_moved(log: Path, cluster: Cluster) -> bool:

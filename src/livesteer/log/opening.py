@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from livesteer.log import chain, home, marks, restoring
+from livesteer.log import chain, home, marks, restoring, twins
 from livesteer.log.command_log import CommandLog
 from livesteer.log.fence import Fence
 from livesteer.log.marker import Marker
@@ -93,6 +93,9 @@ async def open_log(
     is_marked = run_folder or cluster.log.peers  # The run's own members rely on every gateway's marks.
     kept = [marks.mark_in(run_folder or Path(folder), cluster.log_id, gateway_index)] if is_marked else []
     heeded = marks_in(run_folder, cluster) if run_folder else []
+    if run_folder:
+        twins.introduce(run_folder, cluster)
+        heeded += twins.marks_of_twins(run_folder, cluster)
     store: Store
     etcd = etcd_store(cluster, gateway_index) if cluster.log.endpoints else None
 
