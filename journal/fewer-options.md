@@ -57,7 +57,9 @@ A model that had not written these changes tested them. This round's changes cau
 | Runs | Replays that equal their run |
 |---|---|
 | By the release f1502234, with `per_step` of 1 to 1,000, rejected actions, and a crash in two | 11 of 12. In the other the ranks' clocks parted in mid-run, which is [that release's bug](bugs/bug-1001-a-series-makes-ranks-meet.md): one rank's run had read its own clock, and a replay reads the least |
-| By this release, with clocks up to five steps apart, `agree` at all, some or no steps, and a crash in seven | 14 of 14 |
+| By this release, with clocks up to five steps apart, `agree` at all, some or no steps, and a crash in seven | 18 of 18 |
+
+In the simulator, 180 new seeds of generated solvers broke no promise, in 710 attempts with 200 faults.
 
 **Receipts that add up cost no service.** In the simulator with four ranks a core, the standard load of 400 queries and 4 commands a second is served whole in all three layouts, as at f1502234, and adds the same share to within 0.01 of a percentage point. These are the commands served each second, over 25 s, when more are sent than fit. There was one run of each.
 
