@@ -44,6 +44,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Where the step time goes with lent frames and a spare core](speed-overhead.md)
 - [Where a rank's extra memory is](memory-spares.md)
 - [Sending answers when a core falls idle](sending-in-the-slack.md)
+- [Copies within the job's memory limit](memory-limit.md)
+- [The solver keeps its pages, and readers move](registered-memory.md)
 
 ## The budget
 
@@ -78,6 +80,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Real codes: what tripped, and what steering costs them](codes-real.md)
 - [Steering other solvers, and mending what that found](solvers-testing.md)
 - [Testing the contracts as a new user](contracts-testing.md)
+- [A checking mode for the solver's contracts](checking-mode.md)
 
 ## Views and regions
 
@@ -102,6 +105,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Alarms and tracks are never thinned](firm-orders.md)
 - [Alarms in a branch](alarms-in-a-branch.md)
 - [Firings and skips](firings-and-skips.md)
+- [What a stored result covers](what-a-result-covers.md)
 
 ## Commands
 
@@ -125,6 +129,9 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [How short a drifting solver's waits can be](commands-long-votes.md)
 - [Telling the truth about a command](client-commands.md)
 - [Every write takes its reduction](vouching-removed.md)
+- [A confirmed action always runs](confirmed-actions-run.md)
+- [Options that only made corner cases](fewer-options.md)
+- [One exact way to write through a setter](one-way-through-a-setter.md)
 
 ## The log and resuming
 
@@ -145,6 +152,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [The log: slow disks, and a week of commands](log-staying-quick.md)
 - [Only the run's current log acks](old-gateways.md)
 - [A backup keeps all that the one before it held](backups-keep-all.md)
+- [A lone gateway's log has one home](one-home.md)
+- [A step is shown once, and `publish` completes a checkpoint](steps-and-checkpoints.md)
 
 ## Launching
 
@@ -158,6 +167,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [What lets a tool end a simulation](silence-is-no-evidence.md)
 - [Fewer rules for moves and for `tend`](moves-and-tending.md)
 - [A restore loses nothing unasked](restores-lose-nothing-unasked.md)
+- [What a job's surroundings may do to steering](jobs-and-sites.md)
 
 ## Links and clients
 
@@ -179,6 +189,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Who a console's tab is](console-identity.md)
 - [Where a revocation is kept](revocations.md)
 - [Forcing files: a short list of forms](forcing-tables.md)
+- [The console loses, reorders and hides nothing](console-loses-nothing.md)
+- [Releases never mix in silence](one-protocol.md)
 
 ## Gathers and scatters
 
@@ -192,6 +204,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Gathers from many nodes](bulk-scale.md)
 - [Nodes write their own Zarr chunks](bulk-by-nodes.md)
 - [Exports that readers can't misread](bulk-exports.md)
+- [A thin write reaches its cells, or says that it has not](thin-writes.md)
 
 ## Measuring
 
@@ -205,6 +218,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Many runs and faults from one command on each machine](bench-stage.md)
 - [A load slows a run that it never touches](bench-neighbour.md)
 - [The crowd, and the soak](crowd.md)
+- [Far and Noisy: slow links and busy hosts on one machine](far-and-noisy.md)
 
 ## Checks and reviews
 
@@ -232,6 +246,14 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Review of the tests that the fixes since cdf9a99a changed](review-fixes.md)
 - [Review of the tests that changed with the budget and firm orders](review-budget-and-orders.md)
 - [Review of the fault tests that changed after cdf9a99a](review-fault-tests.md)
+- [Three tests that depended on a lucky seed](lucky-seeds.md)
+- [Review of the tests that changed with confirmed actions and fewer options](review-actions-and-options.md)
+- [A stored run of format 5, and the eased tests that were put back](review-put-back.md)
+- [Review of the tests that changed with releases and jobs](review-releases-and-jobs.md)
+- [Review of the tests that changed with steps and checkpoints](review-steps-and-checkpoints.md)
+- [Review of the tests that changed with what a stored result covers](review-stored-results.md)
+- [Review of the tests that changed with setters, registered memory and thin writes](review-writes.md)
+- [Why the source grew while its rules got simpler](size-of-the-source.md)
 
 ## Saltmarsh
 
