@@ -25,7 +25,7 @@ The options that lost were weighed on paper, unless it says otherwise.
 | | Its path | A mid-run copy at the same path on another machine would give a stale backup that passes for whole |
 | | Its path, and also the same machine or the same inode | Chosen. The inode never makes a new path the home. It can only ask for `adopt` |
 | Does `adopt` begin an epoch? | Yes, as a restore does | That renames the log and restarts every role, which is too much for a mistyped host or a renamed folder |
-| | No | Chosen. A checkpoint that holds commands which the log lacks is still refused by its hash |
+| | No | Chosen. An epoch excuses lost commands, and `adopt` says that there are none. So a rank, checkpoint or client that holds one still stops the log |
 | Does `--gone` count as `adopt`? | Yes, as it did | In bug 1497 the successor is truly gone, so an honest `--gone` would give the next one an older log |
 | | No | Chosen. There is one cure, and each refusal names it |
 | What does a refused gateway do? | It ends | A job would then run unsteered |
@@ -51,7 +51,7 @@ A log of formats 1 to 5 has no table, but its mark says where it was last writte
 4. A copy from before the first start began the run again, once the first folder had been renamed. On the machine where `init` ran, such a copy now needs `adopt`.
 5. A machine's own stale copy lay at the home's path, and named the folder that asked as the home. Such a file can now show only that the asker is behind. My first fix ignored the file, and two other seeds then forked, since it was a home that `tar` had put back.
 
-The suite plays seeds 0 to 23. Seeds 280 and 447 still fork. In each, a handed-on log has two copies that its new host can see, and the home has been renamed. That is the third limit below. Asking for `adopt` after every handover would end it, but would stop the runbook's replacement with an unshared folder until a person came.
+The suite plays seeds 0 to 23, and those that have failed since. Seeds 280 and 447 still forked after these fixes, until [a tester](#what-a-tester-found) ended that.
 
 I had guessed that the log's own table would be enough. It isn't, since the most usual copy is made before any log exists. So `cluster.json` names the folder that `init` wrote, and that is the home until a gateway starts.
 
@@ -66,10 +66,52 @@ The source grew by about 330 lines, where I had hoped to delete 250. The station
 - The probe by which a spare proves that it shares a serving gateway's arrays and records.
 - The several folders that a restore reads, after a rehearsal.
 
+## What a tester found
+
+A model that had not written the rule tested it. Each fix has a test in `tests/launch` or a seed, which failed without it.
+
+| Find | Kind, and what it takes | Cause | New in this round? | Fix |
+|---|---|---|---|---|
+| Two copies of one handover both go on (seeds 280 and 447) | Silent fork. Two copies on the new host | The handover named a host | No, any copy could go on before | It names one folder: the home's own path on that host |
+| The old folder goes on after a restore elsewhere | Silent fork. An old job script | The restore only read the old log | No | The restore writes its folder into each old log that it can reach |
+| A run with its own etcd goes on in its folder and in a copy. Both acked a command 2, and the stale backup succeeded | Silent fork. `cp -a`, with no fault | The members' disks are in the folder, so the copies don't share a log | No | Each folder heeds the other's marks (`log/twins.py`) |
+| `tend` gives a spare an empty log | Loss. The gateway ran in a copy, and is lost | `tend` took it for one that had never started | No | It refuses once it has heard that gateway |
+| A second restore drops what the first one's folder has acked (seeds 217, 218 and 424 of the reckless operator) | Silent loss. That folder is out of reach | Nothing asked where the old log pointed | No | It names that folder, and needs `--accept-loss` |
+| The successor of a live gateway is refused in the copy that the runbook asks for | Refusal of ordinary use | Only a lost gateway's log was handed on | Yes | `replace` hands it on in both cases |
+| A copy made by `cp -al` fails at its first start | Refusal | The handover had already written to the same file | Yes | Setting the same home twice succeeds |
+| A repeated restore asks for `--accept-loss` | Refusal | The ended log looked like a copy | Yes, by the second fix above | The log records where it ended |
+
+For the first find, I could have dropped the handover to a host altogether. Every replacement with an unshared folder would then need `adopt`. Naming the path keeps the usual case, and two copies can't have one path on one host.
+
+For the third, a gateway in a copy could have written its marks to both folders. That adds a write to each ack, and makes the first folder's records look current. Reading the other folder's marks costs nothing after the start, and can't stop a log that is whole.
+
+**Should `adopt` begin an epoch?** I adopted a copy with 1 of 3 or 4 commands, on real processes. A running solver, a resumed one and an old client each made the gateway refuse commands, and none got a wrong answer. An epoch would accept that evidence in silence, while the newer log may still exist. A restore of the same copy went on, and said what it dropped. So `adopt` is unchanged, and the manual sends an operator with an older copy to the restore.
+
+**Can the remaining guesses go?** I turned each off, and ran the tests near it. Each still guards something.
+
+| Turned off | Tests that failed | What goes wrong |
+|---|---|---|
+| Tokens' birth times | 1 | A folder that was put back accepts a revoked token |
+| Marks' inodes | 2 | A copy's stale records or data pass for whole, with etcd or `--data` |
+| The spare's probe | 1 | A serving gateway is handed to a copy of its data |
+| The spare's greeting | 1 | `tend` picks a spare that lacks the log |
+| The restore's several folders | 3 | What one folder has recorded is dropped unasked |
+
+Only the handover's test of an inode was deleted.
+
+**What held.**
+
+- `python -m faults.week` ran with seeds 1 to 3, with 4, 3 and 1 moves, at 100 queries a second. It replayed 17,647, 13,795 and 12,004 replies, with no violation. The first ran before these fixes, the second had all but the third, fifth and sixth, and the last had all.
+- The careless operator passed seeds 170 to 499, before those three fixes too. The reckless one, who also copies a handover at will and keeps a restored run's old home, passes seeds 0 to 559 with every fix.
+- `livesteer run` took 41 starts after `rsync`, `cp -a`, `cp -al`, `mv`, `tar` and links, in folders of this release and of f1502234. It forked twice, both times in the folders of f1502234 that the last limit below describes.
+- A successor with its own disk and host name, in a mount namespace, went on at the home's path, and was refused at another.
+
 ## What no file can show
 
 - An older copy that is put in the home's place looks like the home.
-- A home that was out of reach during `adopt` doesn't know of it. A restore into another folder leaves the old home usable too, since it may be a rehearsal.
-- A log that was handed to a host may be taken there by two copies, if neither can read the home. That includes copies from before the first start, unless `init` ran on that host.
-- `tend` replaces a gateway that has never used its folder, since the host may have been lost before it started.
+- A home that was out of reach during `adopt` or a restore doesn't know of it.
+- Two copies from before the first start may both begin the run, if neither can read the folder that `init` wrote, unless `init` ran on that host.
+- `tend` replaces a gateway that it has never heard and that has never used its folder, since the host may have been lost before it started.
 - A copy whose log is level may lack the home's newest records and tracks. They stay in the old folder.
+- Two copies of a run's own etcd go on if neither folder can read the other. A restore leaves the old etcd usable too, and says so.
+- A log of formats 1 to 5 opens as it did before, if the place in its mark is gone. It also can't know of a copy in which an earlier release has gone on.
