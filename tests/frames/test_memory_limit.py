@@ -193,3 +193,23 @@ def test_frames_give_way_at_once_to_a_tracks_map(start_cluster, tmp_path, monkey
         (tmp_path / "draft").write_text(str((LIMIT - MARGIN - held_bytes(folder)) // MIB))
         (tmp_path / "draft").replace(tmp_path / "used")
         assert (run["sea"].tracked("peak").value == 0).all()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_folder_is_weighed_only_near_a_limit_and_the_margin_is_the_same(tmp_path, monkeypatch, seed):
+    draw, weighed, lstat = random.Random(seed), [], os.lstat
+    (tmp_path / "rank-1-0").write_bytes(bytes(draw.randrange(MIB)))
+    with (tmp_path / "claim-1").open("wb") as file:
+        claimed = file.truncate(draw.randrange(MIB))
+    size = held_bytes(tmp_path)
+    monkeypatch.setattr(os, "lstat", lambda path: weighed.append(os.path.basename(path)) or lstat(path))
+    for _ in range(200):
+        limits = [(draw.randrange(12 * MIB), draw.randrange(120 * MIB)) for _ in range(2)]
+        share = draw.choice([room.FOR_FRAMES, room.FOR_KEEPING, room.FOR_REQUESTS])
+        monkeypatch.setattr(room, "limits", limits.copy)
+        held = 0 if share == room.FOR_REQUESTS else size
+        expected = any(left - claimed < share * min(limit / 10, 4 * (held + claimed)) for left, limit in limits)
+        weighed.clear()
+        assert room.is_short(tmp_path, share) == expected
+        if all(left - claimed >= limit / 10 for left, limit in limits):
+            assert weighed == ["claim-1"]

@@ -6,7 +6,7 @@ import sys
 import psutil
 import pytest
 
-from livesteer.model.memory import available_bytes
+from livesteer.model.memory import available_bytes, limits
 
 V2 = ("0::/job/step\n", "", "memory.max", "memory.current", "inactive_file", "max")
 V1 = (
@@ -54,3 +54,17 @@ def test_a_group_that_is_full_of_cache_has_room(tmp_path, cache):
     for name, text in (("max", 9000), ("current", 9000), ("stat", f"anon 1000\nshmem 500\n{cache} 7500")):
         (folder / f"memory.{name}").write_text(f"{text}\n")
     assert available_bytes(tmp_path) == 7500
+
+
+def test_a_group_with_no_limit_is_passed_over_until_it_gets_one(tmp_path):
+    (tmp_path / "proc/self").mkdir(parents=True)
+    (tmp_path / "proc/self/cgroup").write_text("4:memory:/\n")
+    (folder := tmp_path / "sys/fs/cgroup/memory").mkdir(parents=True)
+    stat = "inactive_file 7\ntotal_inactive_file 600"
+    for name, text in (("limit_in_bytes", 2**63 - 4096), ("usage_in_bytes", 5000), ("stat", stat)):
+        (folder / f"memory.{name}").write_text(f"{text}\n")
+    assert len(list(limits(tmp_path))) == 1
+    (folder / "memory.limit_in_bytes").write_text("9000\n")
+    assert list(limits(tmp_path))[1:] == [(4600, 9000)]
+    (tmp_path / "proc/self/cgroup").write_text("5:cpu:/\n")  # The process has been moved.
+    assert len(list(limits(tmp_path))) == 1

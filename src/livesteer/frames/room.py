@@ -33,17 +33,23 @@ class NoRoom(OSError):
 
 def is_short(folder: Path, share: float, claimed: int = 0) -> bool:
     """Whether less than this share of the margin would be left, once all claims were met."""
-    held, since = 0, time.time() - _CLAIM_S
+    since = time.time() - _CLAIM_S
+    claimed += sum([it.st_size for it in _statuses(folder, "claim-") if it.st_mtime > since])
+    # The limits are read after the claims, so they include the pages of any claim that had gone by then.
+    near = [left for left, limit in limits() if left - claimed < share * limit / 10]
+    if not near:
+        return False
+    # The solver's own arrays may make the folder large, and must not hold a request up.
+    held = 0 if share == FOR_REQUESTS else sum([512 * it.st_blocks for it in _statuses(folder, "")])
+    return min(near) - claimed < share * 4 * (held + claimed)
+
+
+def _statuses(folder: Path, prefix: str) -> Iterator[os.stat_result]:
     with suppress(FileNotFoundError):
-        for entry in list(os.scandir(folder)):
-            with suppress(FileNotFoundError):
-                status = entry.stat(follow_symlinks=False)
-                held += 512 * status.st_blocks
-                claimed += status.st_size if entry.name.startswith("claim-") and status.st_mtime > since else 0
-    if share == FOR_REQUESTS:  # The solver's own arrays may make the folder large, and must not hold a request up.
-        held = 0
-    # The limits are read last, so they include the pages of any claim that had gone by then.
-    return any([left - claimed < share * min(limit / 10, 4 * (held + claimed)) for left, limit in limits()])
+        for name in os.listdir(folder):
+            if name.startswith(prefix):
+                with suppress(FileNotFoundError):
+                    yield os.lstat(folder / name)
 
 
 @contextmanager

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import ctypes
 import os
+import re
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 import psutil
@@ -15,6 +17,7 @@ _FILES = {
     "": ("", "memory.max", "memory.current", ""),
     "memory": ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
 }
+_UNLIMITED = 1 << 62  # Version 1 of control groups gives nearly 2**63 where version 2 gives "max".
 
 
 def available_bytes(root: Path = Path("/")) -> int:
@@ -27,20 +30,35 @@ def limits(root: Path = Path("/")) -> Iterator[tuple[int, int]]:
     machine = psutil.virtual_memory()
     yield machine.available, machine.total
     with suppress(OSError):
-        for line in (root / "proc/self/cgroup").read_text().splitlines():
-            _, controllers, own = line.split(":", 2)
-            for controller in _FILES.keys() & controllers.split(","):
-                mount, *names = _FILES[controller]
-                for group in (Path(own), *Path(own).parents):
-                    with suppress(OSError, ValueError):  # no such group in this container, or a limit of "max"
-                        yield _limit(root / "sys/fs/cgroup" / mount / group.relative_to("/"), *names)
+        for limit, used, stat, caches in _groups(root, _read(f"{root}/proc/self/cgroup")):
+            with suppress(OSError, ValueError):  # no such group in this container, or a limit of "max"
+                if (most := int(_read(limit))) < _UNLIMITED:
+                    cache = sum(map(int, caches.findall(_read(stat))))
+                    yield most - int(_read(used)) + cache, most
 
 
-def _limit(group: Path, limit: str, used: str, prefix: str) -> tuple[int, int]:
-    most = int((group / limit).read_text())
-    figures = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
-    cache = sum([int(figures.get(prefix + it, 0)) for it in ("active_file", "inactive_file", "slab_reclaimable")])
-    return most - int((group / used).read_text()) + cache, most
+@lru_cache(1)
+def _groups(root: Path, membership: bytes) -> list[tuple[str, str, str, re.Pattern[bytes]]]:
+    """Each group's three files, and a pattern for its caches. Building paths takes longer than reading the files."""
+    found = []
+    for line in os.fsdecode(membership).splitlines():
+        _, controllers, own = line.split(":", 2)
+        for controller in _FILES.keys() & controllers.split(","):
+            mount, limit, used, prefix = _FILES[controller]
+            caches = re.compile(rf"(?m)^{prefix}(?:active_file|inactive_file|slab_reclaimable) (\d+)".encode())
+            for group in (Path(own), *Path(own).parents):
+                folder = f"{root}/sys/fs/cgroup/{mount}/{group}"
+                found.append((f"{folder}/{limit}", f"{folder}/{used}", f"{folder}/memory.stat", caches))
+    return found
+
+
+def _read(path: str) -> bytes:
+    """The kernel gives each of these files whole, in one call."""
+    fd = os.open(path, os.O_RDONLY)
+    try:
+        return os.read(fd, 1 << 16)
+    finally:
+        os.close(fd)
 
 
 def memory_file(name: str) -> int:

@@ -530,8 +530,9 @@ class Commands:
 
     def _runs_solver(self, command: Command) -> bool:
         """Whether it runs a handler or a reaction now."""
-        runs_now = command.key or command.name == GROUP
-        return bool(runs_now) and (self._reactions.follow(command) or not all([it.stock for it in command.of_objects]))
+        if command.key:
+            return not command.stock or self._reactions.follow(command.effects)
+        return command.name == GROUP and any(map(self._runs_solver, command.of_objects))
 
     def _commands_until(self, last: int) -> Iterator[Command]:
         return (decode_command(it.body) for it in islice(self.ledger.pending, max(last - self.ledger.applied, 0)))

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Sequence
 
-from livesteer.model.entries import STOP, Command
+from livesteer.model.entries import STOP
 from livesteer.rank.collectives.failures import Failures, describe
 
 
@@ -22,9 +22,9 @@ class Reactions:
         self.owes = False  # True while series move their parameters.
         self._failures = failures
 
-    def follow(self, command: Command) -> bool:
-        """Whether any reaction follows this command."""
-        return any([it in self.by_effect for part in command.of_objects for it in ("applied", *part.effects)])
+    def follow(self, declared: Sequence[str]) -> bool:
+        """Whether any reaction follows a command with these effects."""
+        return not self.by_effect.keys().isdisjoint(("applied", *declared))
 
     def run(self, declared: Sequence[str]) -> str | None:
         """Note a command's effects. Returns None if no reaction has run, and otherwise why one failed here, or ""."""
