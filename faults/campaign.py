@@ -36,6 +36,7 @@ TRIALS: dict[str, tuple[int, Scenario, int]] = {
     "abacus-resumes": (3, partial(scenarios.resumes, faults=8), 1),
     "abacus-closings": (3, scenarios.closings, 1),
     "abacus-closings-strided": (1, scenarios.closings, 1),
+    "abacus-closings-unnamed": (3, scenarios.closings, 1),
     "abacus-resumes-strided": (1, scenarios.resumes, 1),
     "abacus-resumes-lone": (1, scenarios.resumes, 1),
     "rush": (3, partial(scenarios.storm, faults=40), 1),
@@ -87,6 +88,7 @@ CROWDS |= {name: {"viewers": 8} for name in TRIALS if name.startswith("portions"
 SETTINGS: dict[str, dict[str, Any]] = {
     **{name: {"nodes": 2, "ranks_per_node": 2, "shared_cores": True} for name in TRIALS if "timers" in name},
     **{name: {"step_s": 0.12} for name in TRIALS if "long-steps" in name},  # so that a ballot carries the most entries
+    "abacus-closings-unnamed": {"names_last": False},
     **{name: {"stride": 2} for name in TRIALS if "strided" in name},
     **{name: {"nodes": 2, "step_s": 0.3, "lane": "boundary", "budget": 1.0} for name in TRIALS if "portions" in name},
 }

@@ -4,9 +4,13 @@ from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from livesteer import Overloaded
+from livesteer.budget.controller import Controller
+from livesteer.gateway.admission import Admission
 from tests.simulator.cores import CoreWorld, Costs
+from tests.simulator.seams import watch
 from tests.simulator.test_beside_orders import FULL, beside_a_record
 from tests.simulator.test_budget import started
 from tests.simulator.traffic import Stream, Team, any_command, measure, probe
@@ -37,6 +41,55 @@ def test_slow_calls_of_a_view_that_was_quick_stop_at_the_second_until_they_are_p
                 user.call(lambda run, nonce=nonce: run["row"].census(nonce=nonce, timeout=15))
                 ran_s.append(view_s)
     assert ran_s.count(2.0) == 2
+
+
+def dipping():
+    """The rate for slow views is at its floor, as after a burst of quick queries."""
+
+    def cut(controller, _):
+        controller.allowance = replace(controller.allowance, background_rate=0.002)
+
+    return watch(Controller, "settle", after=cut)
+
+
+def on_shared_cores():
+    return CoreWorld(Costs(view_s=0.05), lane="")
+
+
+@pytest.mark.parametrize("is_lasting", [False, True])
+def test_a_slow_view_is_refused_at_once_only_if_its_rate_has_been_low_for_some_time(is_lasting):
+    with on_shared_cores() as world:
+        world.boot()
+        world.run(2)
+        user = world.user("ann").ready()
+        for nonce in range(8):
+            user.call(lambda run, nonce=nonce: run["row"].census(nonce=nonce, timeout=30))
+        with dipping():
+            world.run(15 if is_lasting else 1.5)
+            task = user.process.create_task(user.run["row"].census(nonce=8, timeout=30))
+            world.run(1)
+            assert task.done() == is_lasting
+        world.until(task.done, "the call has not ended", 31)
+        assert isinstance(task.exception(), Overloaded) if is_lasting else task.result().complete
+
+
+def test_a_view_that_comes_just_after_a_cut_of_its_rate_is_charged_for_that_cut_once():
+    with on_shared_cores() as world:
+        world.boot()
+        world.run(2)
+        user, admission = world.user("ann").ready(), world.roles["gateway0"].queries.admission
+        for nonce in range(3):
+            user.call(lambda run, nonce=nonce: run["row"].census(nonce=nonce, timeout=30))
+            world.run(10)
+        with dipping():
+            with patch.object(Admission, "earn"):  # It runs at most every 10 ms, so a query can see a cut first.
+                world.run(2)
+                task = user.process.create_task(user.run["row"].census(nonce=3, timeout=30))
+                world.until(lambda: admission._dear_bills, "the view has not been let in")
+            admission.earn(admission._clock())
+            world.until(task.done, "the call has not ended")
+            (wait_s,) = admission.scheduler.held_back().values()
+            assert 0.5 < wait_s / (0.05 / 0.002) < 1.1
 
 
 def answers(rate):

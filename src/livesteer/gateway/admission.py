@@ -59,6 +59,7 @@ class Admission:
         self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
         self._refusing_since = -math.inf
+        self._best_pace = Fading(RECENT_S)  # the highest that dear debts have lately been paid at
         self._let_in = Fading(_FLOOD_S)
         self._refused = Fading(_FLOOD_S)
         self._fitted = Fading(RECENT_S)  # the work that has been let in while the ranks could measure it
@@ -77,11 +78,16 @@ class Admission:
         is_flooded = is_short and 4 * self._refused.read(now) > self._let_in.read(now)
         return tree.SHORT * is_short | tree.HOGGED * (now < self._hogged_at + _HOGGED_S) | tree.FLOODED * is_flooded
 
+    @property
+    def _dear_pace(self) -> float:
+        allowance = self._run_state.allowance
+        return allowance.background_rate if self._run_state.vitals.shared else allowance.budget
+
     def earn(self, now: float) -> None:
         if now >= self._earned_at + _EARN_EVERY_S:
             self._earned_at = now
-            allowance = self._run_state.allowance
-            dear_pace = allowance.background_rate if self._run_state.vitals.shared else allowance.budget
+            allowance, dear_pace = self._run_state.allowance, self._dear_pace
+            self._best_pace.add(max(dear_pace - self._best_pace.read(now), 0.0), now)
             if self.scheduler.is_hogged:
                 self._hogged_at = now
             self.scheduler.earn(self._income.take_s(allowance, now, self._run_state.stuck), dear_pace)
@@ -131,6 +137,8 @@ class Admission:
             if run_state.stuck:  # So only as much goes on as they have seen to fit.
                 rate = max(dear_rate, min(rate, _SWELL * self._fitted.per_s(self._fitted.added_at)))
         self.scheduler.weigh(job, rate, dear_rate)
+        if job.dear_pace:  # The scheduler hears of a new pace only at its next income, and these rates have it already.
+            job.dear_pace = self._dear_pace
         flight.slow |= job.cost_s > _SLOW_S or (not job.timed and any([it.derives for it in flight.items]))
         return job.user, job.tier, flight.slow, not from_frame and flight.bill.guessed_bytes > _SMALL_BYTES
 
@@ -207,7 +215,9 @@ class Admission:
         in_vain = False
         if job.tier is DEAR and (wait_s := self.scheduler.wait_s(job)):
             ahead_s = self.lines.size_of(user) * job.cost_s / job.dear_rate
-            in_vain = now + wait_s + ahead_s + job.cost_s > flight.deadline
+            # A burst of quick queries cuts the pace for a second or two, so the wait is judged by its recent best.
+            dip = job.dear_pace / max(self._best_pace.read(now), job.dear_pace) if job.dear_pace else 1.0
+            in_vain = now + dip * (wait_s + ahead_s) + job.cost_s > flight.deadline
         if in_vain or self.lines.turns_away(user, flight.caller, now):
             return [flight]
         displaced = self.lines.put(user, flight.caller, flight, now, job.tier in (PATIENT, UNTIMED))
