@@ -20,7 +20,7 @@ The file cache counts as free, its active part too. Otherwise a job that reads i
 All ranks allocate at one boundary, so each would see the same free memory. A lock would make a rank wait for a frozen agent. Multiplying by the number of ranks would refuse a run in which one rank holds most of the data.
 So each leaves an empty file of the size that it wants, and then sums all such claims. Two that meet may both be refused, which costs nothing, since a frame needs every rank.
 
-A look took 0.6 ms on a busy machine. It is made only when a buffer grows by over 256 KiB, and every 2 s by a rank that holds such buffers. After a refusal, a rank doesn't look again for 2 s.
+A look took 0.6 ms on a busy machine, and was [later cut to a quarter](cost-of-the-rules.md). It is made only when a buffer grows by over 256 KiB, and every 2 s by a rank that holds such buffers. After a refusal, a rank doesn't look again for 2 s.
 
 ## What gives way
 
