@@ -84,6 +84,6 @@ Four such runs at once on eight cores overloaded the load's senders, and showed 
 
 ## An agent's memory
 
-An agent starts with 37.0 MB of its own, against 35.9 to 36.0. It imports 17 more modules, of which 14 belong to the log and come through `log/home.py`. They cost a step nothing, and we left them.
+An agent starts with 37.0 MB of its own, against 35.9 to 36.0. It imports 18 more modules, of which 15 belong to the log and come through `log/home.py`. They cost a step nothing, and we left them.
 
 The rest is the heap's high-water mark, which an agent keeps on purpose so that replies don't fault their pages in again. Under one load it grew by 9 and 15 MB in the release's two agents, and by 6 and 10 MB in today's. In three pairs of runs the peak was 56, 67 and 69 MB for the release, and 67, 63 and 71 MB with the fixes.
