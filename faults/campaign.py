@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from bench.waits import Steps
 from faults import recovery, scenarios
-from faults.abacus.checks import check as check_abacus
+from faults.abacus.checks import check_by_contract as check_abacus
 from faults.abacus.stage import AbacusStage
 from faults.checks import check
 from faults.stage import Setting, Stage, Stuck, perform

@@ -138,3 +138,26 @@ def check(trial: Trial, folder: Path) -> Verdict:
         verdict.violations += _outcome(trial, sent, models)
     verdict.violations += _history(trial, models[-1])
     return verdict
+
+
+def check_by_contract(trial: Trial, folder: Path) -> Verdict:
+    """`check` excuses nothing to a solver that breaks its contract by passing no `last`, so its price is set here.
+
+    After its last step, `last_kept` may give an older one. Any other query is refused with that step and the cure,
+    until the run is well again.
+    """
+    if trial.names_last:
+        return check(trial, folder)
+    told = "the run has ended at step {} without keeping it, which takes apply(last=True)"
+
+    def is_due(read: Read) -> bool:
+        stops = [it.stopped for it in trial.attempts if it.finished < read.done and told.format(it.steps) in read.error]
+        return any(not any(stop + checks.TOLD_S < at < read.sent for at in trial.well_at) for stop in stops)
+
+    refusals = [it for it in trial.reads if it.status == "ended" and is_due(it)]
+    due = {f"{describe(it)} is valid, yet got ended: {it.error}" for it in refusals}
+    # The checks take an attempt to be closing from a second after it was stopped.
+    attempts = [msgspec.structs.replace(it, stopped=min(it.stopped, it.finished - 1.0)) for it in trial.attempts]
+    verdict = check(msgspec.structs.replace(trial, attempts=attempts), folder)
+    verdict.violations = [it for it in verdict.violations if it not in due]
+    return verdict

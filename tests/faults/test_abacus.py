@@ -8,39 +8,18 @@ import msgspec
 import pytest
 
 from faults import checks, scenarios
-from faults.abacus.checks import check
+from faults.abacus.checks import check, check_by_contract
 from faults.abacus.stage import AbacusStage
 from faults.clients import Crowd
 from faults.stage import Setting, perform
 from tests.support import unmet
 
 
-def violations(trial, folder):
-    """The checks excuse nothing to a solver that breaks its contract by passing no `last`, so its price is set here.
-
-    After its last step, `last_kept` may give an older one. Any other query is refused with that step and the cure,
-    until the run is well again.
-    """
-    if trial.names_last:
-        return check(trial, folder).violations
-    told = "the run has ended at step {} without keeping it, which takes apply(last=True)"
-
-    def is_due(read):
-        stops = [it.stopped for it in trial.attempts if it.finished < read.done and told.format(it.steps) in read.error]
-        return any(not any(stop + checks.TOLD_S < at < read.sent for at in trial.well_at) for stop in stops)
-
-    refusals = [it for it in trial.reads if it.status == "ended" and is_due(it)]
-    due = {f"{checks.describe(it)} is valid, yet got ended: {it.error}" for it in refusals}
-    # The checks take an attempt to be closing from a second after it was stopped.
-    attempts = [msgspec.structs.replace(it, stopped=min(it.stopped, it.finished - 1.0)) for it in trial.attempts]
-    return [it for it in check(msgspec.structs.replace(trial, attempts=attempts), folder).violations if it not in due]
-
-
 def play(folder, scenario, seed, budget=1.0, **ways):
     """The default budget would refuse most of the commands, so it is lifted but for one trial."""
     setting = Setting(Crowd(seed, 120.0, 6, processes=1), 1, budget=budget, **ways)
     trial = perform(folder, setting, scenario, AbacusStage)
-    assert not violations(trial, folder), f"in {folder}"
+    assert not check_by_contract(trial, folder).violations, f"in {folder}"
     assert {sent.front for sent in trial.sent if sent.status == "applied"} == {"native", "http", "websocket"}
     return trial
 
@@ -91,7 +70,7 @@ def test_a_refusal_after_its_last_step_must_name_that_step_and_the_cure(unnamed,
     folder, trial = copy.deepcopy(unnamed)
     read = next(it for it in trial.reads if it.status == "ended")
     read.error = read.error.replace(*harm)
-    assert len(violations(trial, folder)) == 1
+    assert len(check_by_contract(trial, folder).violations) == 1
 
 
 def test_a_solver_that_passes_last_needs_no_excuse_after_its_last_step(tmp_path):
