@@ -8,9 +8,13 @@ from livesteer import aio
 from tests.support.still_solver import start_file
 
 
-@pytest.mark.parametrize("reaction_s", [0.08, 0.0], ids=["one to a step", "many to a step"])
-def test_a_burst_leaves_no_backlog_of_hundreds_of_steps(start_cluster, reaction_s):
-    cluster = start_file(start_cluster, "reacting.py", reaction_s, budget=1)
+@pytest.mark.parametrize(
+    ("reaction_s", "free_calls"),
+    [(0.08, 0), (0.08, 20), (0.0, 0)],
+    ids=["one to a step", "priced as free, so that only the limit on open commands holds", "many to a step"],
+)
+def test_a_burst_leaves_no_backlog_of_hundreds_of_steps(start_cluster, reaction_s, free_calls):
+    cluster = start_file(start_cluster, "reacting.py", reaction_s, free_calls, budget=1)
 
     async def burst():
         """How many were acked, and the step at which the last of those applied."""
