@@ -12,7 +12,7 @@ A model that had not written [the change](steps-and-checkpoints.md) compared eac
 | `simulator/test_orders.py` | A stand-in follows a constructor's change | As strict |
 | `faults/checks.py` | The excuse for a missing `last` was narrowed | Stricter, but still an excuse. It has now gone |
 
-The reviewer made these changes itself, so this review doesn't cover them:
+The reviewer made these changes itself, so this review doesn't cover them. [A later one](review-testers-changes.md) does, and put the trial back:
 
 | Test | Change | Why |
 |---|---|---|
