@@ -53,4 +53,4 @@ Nothing in `overload/` changed.
 | Expected failures with new words | Bugs 532, 756 (twice), 1095 and 1523 | They are as strict, and expect the same errors |
 | New expected failures | Two in `past/test_early_checkpoints.py`, and one in `tracks/test_lost_copies.py` | They show faults that are still open, and replace no test of a release. One is the full form of a new test that failed, on the same workload: a record lists a false gap after a resume |
 | New skips | `launch/test_home.py` and `upgrades/test_mixed_releases.py` need etcd, and `tests/faults/test_site.py` needs namespaces | Each is in a new test, and depends only on the machine |
-| `budget=` | Ten uses, all in new tests of other things than the budget | No existing test's budget was raised |
+| `budget=` | Nine new uses, all in new tests of other things than the budget | No existing test's budget was raised |
