@@ -219,6 +219,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [A load slows a run that it never touches](bench-neighbour.md)
 - [The crowd, and the soak](crowd.md)
 - [Far and Noisy: slow links and busy hosts on one machine](far-and-noisy.md)
+- [What the rules against losses added to an ordinary step](cost-of-the-rules.md)
 
 ## Checks and reviews
 
@@ -254,6 +255,10 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Review of the tests that changed with what a stored result covers](review-stored-results.md)
 - [Review of the tests that changed with setters, registered memory and thin writes](review-writes.md)
 - [Why the source grew while its rules got simpler](size-of-the-source.md)
+- [A dip of two seconds refused a query that had a minute](dip-in-the-rate.md)
+- [Review of the console's changed tests](review-console.md)
+- [Review of the tests that changed with the log's home](review-one-home.md)
+- [Review of the tests that the testers changed](review-testers-changes.md)
 
 ## Saltmarsh
 

@@ -8,6 +8,7 @@ import itertools
 import os
 import subprocess
 import sys
+from collections import Counter
 from random import Random
 from unittest.mock import ANY
 
@@ -85,11 +86,15 @@ def test_closes_resumes_and_skips_leave_a_history_that_the_solver_and_a_replay_a
     assert marks >= rare
 
 
-def test_the_first_of_those_seeds_alone_have_a_checkpoint_refused():
-    marks = set()
-    for result in map(trial, range(DIRECT_SEEDS, DIRECT_SEEDS + FORKING_EVERY * SEEDS_OF_A_KIND, FORKING_EVERY)):
-        marks |= result.marks
-    assert marks >= {"revision", "skip", "checkpoint refused"}
+def test_those_seeds_reach_each_rare_branch_at_least_once_in_25():
+    """Which seeds do so changes with any timing, so the rate is counted over six times as many."""
+    wanted, marks = Counter(dict.fromkeys(["revision", "skip", "checkpoint refused"], 6)), Counter()
+    for result in map(trial, range(DIRECT_SEEDS, DIRECT_SEEDS + FORKING_EVERY * 6 * SEEDS_OF_A_KIND, FORKING_EVERY)):
+        assert not result.kind, f"see `python -m tests.simulator --tell {result.seed}`\n{result.detail}"
+        marks.update(result.marks)
+        if marks >= wanted:
+            break
+    assert marks >= wanted
 
 
 def test_damaged_logs_and_five_gateways_keep_every_promise():

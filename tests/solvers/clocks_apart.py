@@ -20,6 +20,10 @@ for step in itertools.count(1):
     now = step - 0.5 * (rank == 0)
     now = now if step < leapt else 1e6 + clock["leap"] * (now - leapt - 5)
     time.sleep(0.02 * (rank != 0))  # so rank 0 would have left MPI before the others come
+    # At the moment itself they make sure of that, unless rank 0 stays in MPI for them. A busy host could delay it.
+    until = time.monotonic() + 2 * (rank != 0 and step == leapt + 5)
+    while time.monotonic() < until and not (folder / f"{step}.0").exists():
+        time.sleep(0.002)
     steering.apply(step, now)
     steering.publish(step, now)
     (folder / f"{step}.{rank}").touch()
