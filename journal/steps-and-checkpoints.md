@@ -56,7 +56,21 @@ So whether the step was published is a fact that the resume reads. An ordinary s
 
 A solver on two MPI ranks had its only peak, of 9, at the step of such a checkpoint, and was resumed on three. The last release gave a maximum of 1, with one step missed. This one gives 9, with none.
 
-If the job dies between the two calls, or the files are lost, the step is named as missed. For a solver that leaves some steps unpublished it is then taken as one of those, which is wrong only if the files were written and then all lost.
+If the job dies between the two calls, or the files are lost, the step is named as missed.
+
+At first a solver that leaves some steps unpublished was taken to have left that one out too. Its tracks then lacked a step and looked whole, where the last release had named it.
+
+| Option for such a solver | Verdict |
+|---|---|
+| Name the step whenever no `publish` followed | Every checkpoint at an unpublished step would spoil the tracks of a resume. Not built |
+| Guess from its last gap, as the last release did | It is wrong both ways for gaps of 3 and 4 |
+| **Its next `apply` or `close()` leaves a file that says "not published", and no file means "missed"** | Chosen. An ordinary step does no more work, since a checkpoint already sends the next call down another branch |
+
+The price is a step that is named as missed in vain, if the job dies between a checkpoint at an unpublished step and its next call, or that file is lost. This holds with `together` too.
+The step doesn't count towards `every`, so that solver's records keep their steps. Each record by steps gets the gap, due or not, since any of them may have shifted.
+
+**An earlier release's checkpoint** doesn't hold the fact, but it holds counts. If exactly one step since a record began is unpublished, and that one comes after the record's last due step, the resume takes it for the checkpoint's. That is wrong only for a solver that has left out just one step, within the record's last interval.
+A run that f1502234 saved under MPI, and whose `every=3` record had shifted, now gave every due step.
 
 ## Why tracks don't always travel in the checkpoint
 
@@ -76,8 +90,9 @@ If one call ever ends a step, it can also be told that a checkpoint follows. The
 
 - A solver that passes no `last` still can't show its last step. The fault checks no longer excuse that, and the one test of such a solver states what it must be told.
 - A plain checkpoint that is older than the 2 GiB of newer files still loses a `duration`, and says so ([756](bugs/bug-756-resume-loses-a-tracks-steps.md)).
-- A solver that leaves some steps unpublished, and saves before `publish`, gets no gap for that step if it dies between the two calls. Its `every=3` records then shift by one. A file that says "not published" would settle it, but a checkpoint taken `together` would then need files too.
-- An earlier release's checkpoint from before `publish` still shifts such records by a step. Its tracks name the step as missed.
+- If a solver that leaves some steps unpublished dies between a checkpoint and its `publish`, its `every=3` records go on one published step later than an unbroken run's, after a gap. Its calls are exactly those of a solver that was going to leave that step out.
+- Such a solver's records also shift, with no gap, after an earlier release's checkpoint from before `publish`. Its tracks name the step as missed if that release guessed right.
+- After a resume, such a solver's record that has only one row lists a gap `every` steps later, though no step was due there. The gateway has no spacing to go by yet (`past/owed.py`). No value is lacking. The tests of the two cases above found it, and it is an expected failure.
 
 ## What a tester found
 
@@ -89,8 +104,8 @@ A model that had not written the change tested it, and [reviewed its tests](revi
 | A client's missing argument ends the job | Ended job | A `noexcept` C++ handler | The library's exception could not pass | Yes | [Fixed](bugs/bug-720-longjmp-skips-destructors.md) |
 | A handler whose call failed is `applied` | Wrong outcome | `catch (...)` in a C++ handler | It swallowed that exception | Yes | Fixed likewise |
 | A fault trial failed on a `partial` outcome | A wrong check | A thin write to the nested mesh | Abacus's model lacked the new rule for gaps | No | Fixed in the model |
-| A step is lacking with no gap, in 3 trials | Differs from an unbroken run | Uneven publishing, an early checkpoint, and a death before `publish` | Nothing says whether a `publish` was to follow | In part: the last release guessed for tracks | Open, above |
-| Records shift, in 8 trials | Differs from an unbroken run | An early checkpoint of release f1502234 | It doesn't hold the fact | No | Open, above |
+| A step is lacking with no gap, in 3 trials | Differs from an unbroken run | Uneven publishing, an early checkpoint, and a death before `publish` | Nothing says whether a `publish` was to follow | In part: the last release guessed for tracks | The step is named now. The shift is open, above |
+| Records shift, in 8 trials | Differs from an unbroken run | An early checkpoint of release f1502234 | It doesn't hold the fact | No | Fixed for a solver that publishes every step |
 
 What held:
 

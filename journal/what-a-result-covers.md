@@ -95,7 +95,8 @@ A map that f1502234 cut short in this way stays so. Its `step` shows that, but n
 | Real: `livesteer run` exits with 0 and leaves whole maps, with a user who steers to the end, 64 tracks forgotten at the end, or two of 9 million samples | 6 runs |
 | Real: a run that f1502234 stored, read and then resumed three times | 2 runs |
 
-The stated limit is real. A resume that left out the node whose agent was down raised for the maps that the ranks had let go, and read the others exactly. The status doesn't list an earlier attempt's map, since the run could then never count as saved.
+The stated limit is real. A resume that left out the node whose agent was down raised for the maps that the ranks had let go, and read the others exactly. The status did not list an earlier attempt's map, so the run counted as saved without it. It now lists one from the offers of the nodes that are left, unless the ranks have that track again or another attempt's final map is stored. Such a run counts as saved only once a resume has that node again.
+Reading the map needs a way to ask an agent that has no ranks, and is an expected failure. If a resume has none of the map's nodes, nothing offers it, and the status still omits it.
 
 **The branch's lacking step** has a likely cause now. Each trial branched a live run from its newest checkpoint, with records of every step, every third step and by time.
 

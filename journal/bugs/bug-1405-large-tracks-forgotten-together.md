@@ -1,6 +1,6 @@
 # Bug 1405: many or large forgotten tracks can lose their final maps
 
-State: fixed
+State: partly fixed
 
 A model found it while fixing [bug 1404](bug-1404-final-maps-lost-in-a-resume.md), of which it is the rest. Release cdf9a99a has it too.
 
@@ -12,5 +12,7 @@ A model found it while fixing [bug 1404](bug-1404-final-maps-lost-in-a-resume.md
 Raising the samples that the ranks keep was weighed and not built: every later checkpoint would carry up to 2 GB of forgotten tracks.
 
 **Fix.** Copies are kept by order and attempt. A rank leaves its share of a track that it lets go of on its node, until a gateway has stored it. See [what a result covers](../what-a-result-covers.md).
+
+**Open.** A node that a resume leaves out is not asked for its shares, so such a map can't be read until a later resume has that node again. The status lists it in `unsaved` if any node of the resume holds a share. `test_a_final_map_is_read_from_a_node_that_a_resume_has_left_out` is an expected failure.
 
 **Test.** The cases with `held=8` in `tests/tracks/test_overtaken_reads.py`, whose last test guards against the undone fix, and the first three tests in `tests/tracks/test_lost_copies.py`.

@@ -7,12 +7,17 @@ from dataclasses import replace
 from random import Random
 
 import pytest
+from msgspec import structs
 
+from livesteer.model.entries import Progress
+from livesteer.rank.orders import early_checkpoints
 from livesteer.tracks import shares
+from livesteer.wire import codec
 from tests.past.ponds import DEPTH, POND, Pond, reach, resume
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import Shape, World
+from tests.support import unmet
 
 
 def saving_early(toy, publishes=lambda step: True, together=False, savers=range(99)):
@@ -94,3 +99,110 @@ def test_records_keep_their_steps_if_the_solver_publishes_unevenly(saved_step, s
             series = read(user, name, until_step=150)
             assert series.steps.tolist() == steps and not series.gaps
         assert not alarms(user)[0].steps_missed
+
+
+@pytest.mark.parametrize("together", [False, True])
+@pytest.mark.parametrize("dies", [False, True])
+def test_an_uneven_solver_names_its_checkpoints_step_only_if_it_died_before_its_next_call(dies, together):
+    """It would publish step 80, and leaves out step 90."""
+    hangs_at = [80] * dies
+
+    def publishes(step):
+        if step in hangs_at:
+            world.job.ranks[0].process.sleep(1000)
+        return unevenly(step)
+
+    with World(replace(POND, toy=saving_early(Pond, publishes, together))) as world:
+        user = tracks.begin(world, ["peak"])
+        firsts = {every: do(user, "record", f"every{every}", *DEPTH, every=every).step for every in (1, 2, 3)}
+        do(user, "alarm", "high", *DEPTH, above=1e9)
+        saved_step = 80 if dies else 90
+        world.until(lambda: saved_step in [it.step for it in world.job.checkpoints], "no checkpoint", 60)
+        world.run(0.1)
+        world.job.kill()
+        hangs_at.clear()
+        user = resume(world, next(it for it in world.job.checkpoints if it.step == saved_step))
+        reach(world, 200)
+        reply = tracks.read(user, "peak", allow_partial=True)
+        assert (reply.steps_missed, reply.complete, alarms(user)[0].steps_missed) == (dies, not dies, dies)
+        for every, first in firsts.items():
+            series = read(user, f"every{every}", until_step=150)
+            published = [it for it in range(first, 151) if unevenly(it) and it not in [80] * dies]
+            assert series.steps.tolist() == published[::every] and series.gaps == [(80, 80)] * dies
+
+
+@pytest.mark.parametrize("is_after_close", [False, True])
+def test_an_uneven_solver_that_closes_at_an_unpublished_step_has_missed_nothing(is_after_close):
+    class Closing(Pond):
+        names_last = False
+
+        def declare(self):
+            super().declare()
+            publish = self.steering.publish
+            self.steering.publish = lambda step, time: unevenly(step) and publish(step, time)
+
+    with World(replace(POND, toy=Closing)) as world:
+        user = tracks.begin(world, ["peak"])
+        world.job.last_step = 90
+        world.until(lambda: world.job.ended, "no end", 60)
+        user = resume(world, world.job.around_closing[is_after_close])
+        reach(world, 120)
+        assert tracks.read(user, "peak", allow_partial=True).complete
+
+
+def without_files(world, checkpoint):
+    shutil.rmtree(shares.home_in(world.folder, "sim"))
+    return checkpoint
+
+
+def as_format_5(world, checkpoint):
+    """That format doesn't say whether its step is published."""
+    progress = codec.decoder(Progress).decode(checkpoint.steering)
+    progress.duties.pop(early_checkpoints.NAME, None)
+    return replace(checkpoint, steering=codec.encode(structs.replace(progress, format=5)))
+
+
+def records_around_a_resume(toy, saved_step, edit):
+    """The steps and gaps of some records, first from an unbroken run and then after a resume from that checkpoint."""
+
+    def read_all(user):
+        return [(it.steps.tolist(), it.gaps) for it in [read(user, name, until_step=150) for name in names]]
+
+    with World(replace(POND, toy=toy)) as world:
+        user = start(world)
+        for name, every in (names := {"third": 3, "seventh": 7, "rare": 100}).items():
+            do(user, "record", name, *DEPTH, every=every)
+        reach(world, 180)
+        before = read_all(user)
+        world.job.kill()
+        user = resume(world, edit(world, next(it for it in world.job.checkpoints if it.step == saved_step)))
+        reach(world, 200)
+        return before, read_all(user)
+
+
+@pytest.mark.parametrize("saved_step", [70, 80, 90])
+@pytest.mark.parametrize("toy", [saving_early(Pond), Pond], ids=["early", "late"])
+def test_records_keep_their_steps_after_a_checkpoint_of_format_5(toy, saved_step):
+    before, after = records_around_a_resume(toy, saved_step, as_format_5)
+    assert after == before and all(steps and not gaps for steps, gaps in after)
+
+
+@pytest.mark.parametrize("saved_step", [70, 80, 90])
+def test_a_step_that_the_solver_left_out_is_not_counted_after_a_checkpoint_of_format_5(saved_step):
+    before, after = records_around_a_resume(saving_early(Pond, lambda step: step % 7 == 1), saved_step, as_format_5)
+    assert after[:2] == before[:2] and after[2][0] == before[2][0]  # The next test has the rare record's gaps.
+
+
+@unmet("after a resume, a record that has only one row is taken to be due `every` steps later, published or not")
+@pytest.mark.parametrize("saved_step", [70, 80, 90])
+@pytest.mark.parametrize("edit", [as_format_5, lambda world, it: it], ids=["format 5", "as saved"])
+def test_a_rare_record_of_an_uneven_solver_has_no_false_gap_after_a_resume(saved_step, edit):
+    before, after = records_around_a_resume(saving_early(Pond, lambda step: step % 7 == 1), saved_step, edit)
+    assert after == before
+
+
+@unmet("bug 1414: with no file from the solver's next call, nothing says that an uneven solver published that step")
+@pytest.mark.parametrize("edit", [as_format_5, without_files])
+def test_records_keep_their_steps_if_nothing_says_that_an_uneven_solver_published_its_checkpoints_step(edit):
+    before, after = records_around_a_resume(saving_early(Pond, unevenly), 80, edit)
+    assert [steps for steps, _ in after] == [steps for steps, _ in before]

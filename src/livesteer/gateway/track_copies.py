@@ -18,6 +18,7 @@ from livesteer.gateway.tracks import Tracks
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.model.orders import Order
 from livesteer.tracks import windows
+from livesteer.tracks.finals import Offer
 from livesteer.tracks.tiles import bytes_of
 from livesteer.wire import api
 
@@ -28,6 +29,7 @@ _LOOK_S = 0.25
 _FETCH_S = 30.0
 _RETRY_S, _FINAL_RETRY_S = 5.0, 1.0
 _CLOSING_S = 3.0
+_LEFT_OUT = "a node that held a share of its final map is lost, or a resume has left out that node"
 
 _Key = tuple[int, int, bool]  # an attempt, a track's index, and whether that track has had its last step
 
@@ -44,6 +46,7 @@ class TrackCopies:
         self._due_at: dict[_Key, float] = {}  # It is infinite once the final copy is stored.
         self._troubles: dict[_Key, str] = {}  # why the last try failed
         self._trouble = ""  # It says why the nodes' offers could not be stored.
+        self._unstored: list[Offer] = []  # These were left when the nodes were last asked.
         self._searched: object = None  # This is what `_situation` was when the nodes were last asked for their offers.
 
     def follow(self) -> None:
@@ -78,10 +81,16 @@ class TrackCopies:
         }
         if not unsaved and self._kept() and run_state.is_whole and self._searched != self._situation:
             return {"the forgotten tracks": self._trouble}  # The nodes have yet to say whether they hold any.
-        return unsaved
+        return {f"the track {it.name!r}": self._trouble or _LEFT_OUT for it in self._left_earlier()} | unsaved
 
     def _left(self) -> list[Order]:
         return [it.order for it in self._store.offered if it.attempt == self._run_state.attempt]
+
+    def _left_earlier(self) -> list[Order]:
+        """The tracks that only an earlier attempt has left, and that the ranks don't have again."""
+        kept = {index for _, index, _ in self._kept()}
+        earlier = [it for it in self._unstored if it.attempt < self._run_state.attempt and it in self._store.offered]
+        return [it.order for it in earlier if it.order.index not in kept]
 
     def _kept(self) -> dict[_Key, Order]:
         run_state = self._run_state
@@ -104,7 +113,10 @@ class TrackCopies:
     async def _copy_due(self) -> None:
         if (situation := self._situation) != self._searched:
             try:
-                await self._tracks.store_finals(self._clock() + _FETCH_S)
+                try:
+                    await self._tracks.store_finals(self._clock() + _FETCH_S)
+                finally:
+                    self._unstored = await self._store.unstored()
                 if self._run_state.is_whole and self._left():  # That rank may only be late.
                     raise Unavailable("a rank has not left its share")
                 self._searched, self._trouble = situation, ""

@@ -97,9 +97,13 @@ class TrackStore:
         """The tracks of this past whose final maps are still on the nodes, unless a later one has taken the name."""
         stored = await self.orders() if self.offered else []
         newest = {it.name: it.index for it in sorted(stored, key=lambda it: it.index) if it.closed_step is not None}
-        covers = self._past.coverage.of
-        own = [it.order for it in self.offered if covers(Seen(it.attempt, it.order.step), Seen()) is Cover.WHOLE]
-        return [it for it in own if it.index > newest.get(it.name, 0)]
+        return [it.order for it in self._own_offers() if it.order.index > newest.get(it.order.name, 0)]
+
+    async def unstored(self) -> list[Offer]:
+        """The offers of this past's tracks, unless some attempt's final map of that track is stored."""
+        own = self._own_offers()
+        stored = {it.index for it in await self.orders() if it.closed_step is not None} if own else set()
+        return [it for it in own if it.order.index not in stored]
 
     async def read(self, name: str, index: int | None) -> Sheet | None:
         """With no index it is the newest track of that name, and an earlier one's copy never stands in for that."""
@@ -145,6 +149,10 @@ class TrackStore:
         head = _Head(order, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
         await self._past.put(name, version, codec.encode(head))
         await self._copies.here(_drop_unwanted)
+
+    def _own_offers(self) -> list[Offer]:
+        covers = self._past.coverage.of
+        return [it for it in self.offered if covers(Seen(it.attempt, it.order.step), Seen()) is Cover.WHOLE]
 
     def _has_happened(self, copy: _Head | Sheet) -> bool:
         return self.covers(copy, Seen()) is not Cover.OTHER_PAST

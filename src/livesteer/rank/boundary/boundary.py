@@ -105,7 +105,7 @@ class Boundary:
         self._binding_s = 0.0
         self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
         pace = self.accounts.controller.orders if opening.attempt else OrdersPace()  # A replay has no budget.
-        self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties, shelf, pace, self.accounts.laps)
+        self._duties = Duties(commands.orders, objects, comm, commands.resumed, shelf, pace, self.accounts.laps)
         commands.resumed.duties.clear()
         self._lane = Lane(objects, publisher.bindings, self._duties)
         self._init_state()
@@ -208,7 +208,9 @@ class Boundary:
             effects = self._begin_work(step, time, waits, began)
         else:
             effects = NOTHING
-            if (passed := self._passed) and passed[1] is None and self._passed_before:
+            if not (passed := self._passed):  # It is so after every checkpoint.
+                self._duties.complete_checkpoint(is_published=False)
+            elif passed[1] is None and self._passed_before:
                 passed = passed[0], self._passed_before[1]  # This keeps the last time that was given.
             self._passed_before = passed
             self._passed = step, time
@@ -313,7 +315,10 @@ class Boundary:
         if not self._voter.parted:
             self._part(parting.CLOSING)
         self._commands.close()
-        self._duties.end(int(step), self._publishing())
+        if (publishing := self._publishing()) is Publishing.OPEN:  # The solver has left this step out too.
+            self._duties.complete_checkpoint(is_published=False)
+            publishing = Publishing.DONE
+        self._duties.end(int(step), publishing)
         self._objects.check()
         # The run ends with the newest frame for which any rank had room. One that is read in place may yet be lost.
         last = -np.array([self._kept_serial, self._publisher.fleeting], float)
@@ -448,6 +453,7 @@ class Boundary:
 
     def _begin_work(self, step: int, time: float | None, waits: bool, began: float) -> frozenset[str]:
         """The part of a full boundary that is in `apply`. If it `waits`, the work stays due."""
+        self._duties.complete_checkpoint(is_published=False)
         self.catch_up()
         self._commands.reach(step, time)
         self._sensor.add_quick(began)
@@ -587,7 +593,7 @@ class Boundary:
             self._objects.check()
         self._duties.follow()
         self._show(step, time, news)
-        self._duties.complete_checkpoint(int(step))
+        self._duties.complete_checkpoint(is_published=True)
 
     def _show(self, step: int, time: float, commanded: bool) -> None:
         """Answer, keep a frame and tell the agent. The time since `Sensor.begin` goes to whatever has caused it."""

@@ -10,6 +10,7 @@ import numpy as np
 
 from livesteer.budget.laps import Laps
 from livesteer.budget.orders import OrdersPace
+from livesteer.model.entries import Progress
 from livesteer.model.orders import NOUNS, Orders
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.node import Node
@@ -32,7 +33,7 @@ class Duties:
         orders: Orders,
         objects: Objects,
         comm: Communicator,
-        saved: dict[str, bytes],
+        resumed: Progress,
         shelf: Shelf | None,
         pace: OrdersPace,
         laps: Laps,
@@ -51,9 +52,9 @@ class Duties:
         self._all = [self._recording, self._tracks]
         self._firm: set[int] = set()
         self._revision = 0
-        self._saved_early: tuple[int, int] | None = None  # The last such checkpoint had this step and `published`.
+        self._saved_early: tuple[int, int] | None = None  # A checkpoint of this step and `published` is incomplete.
         self._last_saved: dict[str, bytes] | None = None  # once the run has ended
-        self._restore(saved)
+        self._restore(resumed)
 
     def __getitem__(self, name: str) -> Any:
         return next(it for it in self._all if it.name == name)
@@ -114,11 +115,12 @@ class Duties:
         """It waits for no other rank, unless they are `together` already."""
         return self._save(step, together, publishing) if self._last_saved is None else self._last_saved
 
-    def complete_checkpoint(self, step: int) -> None:
-        """Call it at the end of `publish`, in case this rank has taken a checkpoint since `apply`."""
-        if self._shelf and self._saved_early and self._saved_early[0] == step:
-            state = codec.encode((self._recording.save(step, False), self._tracks.share()))
-            self._shelf.leave(*self._saved_early, state, max(self._tracks.grids_bytes, 1), completes=True)
+    def complete_checkpoint(self, is_published: bool) -> None:
+        """Call it once it is known whether the step is published, in case this rank has taken a checkpoint in it."""
+        early, self._saved_early = self._saved_early, None
+        if self._shelf and early and (is_published or self._comm.rank == 0):
+            state = (self._recording.save(early[0], False), self._tracks.share()) if is_published else None
+            self._shelf.leave(*early, codec.encode(state), max(self._tracks.grids_bytes, 1), completes=True)
 
     def _plan(self) -> None:
         self.looking = self.has_work = False
@@ -148,17 +150,23 @@ class Duties:
             saved[early_checkpoints.NAME] = codec.encode(early)
         return saved
 
-    def _restore(self, saved: dict[str, bytes]) -> None:
+    def _restore(self, resumed: Progress) -> None:
         """Collective."""
+        saved = resumed.duties
         early = codec.decoder(Early).decode(data) if (data := saved.get(early_checkpoints.NAME)) else None
-        records, shares = early.completion(self._comm, self._shelf) if early else (None, None)
+        is_known, records, shares = early.completion(self._comm, self._shelf) if early else (True, None, None)
         self._recording.restore(saved.get(Recording.name, b"") if records is None else records)
         self._tracks.restore(saved.get(Tracks.name, b""), shares)
         self.follow()
-        if early and (early.is_owed or records is not None):
-            if records is None:
-                self._recording.miss(early.step)
+        if early and not is_known:
+            self._recording.miss(early.step, is_sure=early.is_owed)
+            self._tracks.miss()
+            self._orders.published += early.is_owed
+        elif records is not None:
             if shares is None:
                 self._tracks.miss()
             self._orders.published += 1
-            self._plan()
+        elif resumed.format < early_checkpoints.FIRST_FORMAT and self._recording.lacks_only(resumed.step):
+            self._recording.miss(resumed.step, is_sure=True)  # Such a checkpoint's tracks have counted it already.
+            self._orders.published += 1
+        self._plan()

@@ -45,17 +45,18 @@ class _Beat(Struct, array_like=True):
     spacing: int = 0
     first_time: float = 0.0
     intervals: float = 0.0  # how many of `every_time` had passed at the last
+    is_off_beat: bool = False  # True if `previous` may not have been due, so that it is no guide to the spacing.
 
     def is_told_at_once(self) -> bool:
         """Whether its next due step takes a turn even if it is left out."""
         return self.count < 2 or always_takes_turn(self.every, self.every_time)
 
-    def note(self, step: int) -> tuple[int, int, int]:
+    def note(self, step: int, is_sure: bool = True) -> tuple[int, int, int]:
         """Count a due step. Returns what the roll says of it."""
         count, previous = self.count, self.previous
-        if count:
+        if count and not (self.spacing and (self.is_off_beat or not is_sure)):
             self.spacing = min(self.spacing or step - previous, step - previous)
-        self.count, self.previous = count + 1, step
+        self.count, self.previous, self.is_off_beat = count + 1, step, not is_sure
         return count, previous, self.spacing
 
 
@@ -178,11 +179,26 @@ class Recording(Duty):
     def firm_costs(self) -> dict[int, float]:
         return {it: self.laps.firm_s[it] for it in (*[it.index for it in self._alarms.orders], *self._timed)}
 
-    def miss(self, step: int) -> None:
-        """Count the step of the checkpoint, which came before its turn. It is a gap, unless the gateways hold it."""
+    def miss(self, step: int, is_sure: bool) -> None:
+        """Count the step of the checkpoint, which came before its turn. It is a gap, unless the gateways hold it.
+
+        If the solver may not have meant to publish it, every beat may have slipped there, so each has the gap.
+        """
         for beat in self._beats.values():
-            if self.orders.published % beat.every == beat.phase and not beat.every_time:
-                beat.note(step)
+            is_due = self.orders.published % beat.every == beat.phase or not is_sure
+            if is_due and not beat.every_time and not (beat.count and step <= beat.previous):
+                beat.note(step, is_sure)
+
+    def lacks_only(self, step: int) -> bool:
+        """Whether the counts show that the solver has published every step since a record began, except this one."""
+        published = self.orders.published
+        return any(
+            step - order.step == published - order.born
+            and (not beat.count or step - beat.previous == (published - 1 - beat.phase) % beat.every + 1)
+            for beat, _, records in self._groups
+            for order in records.orders
+            if beat.every > 1
+        )
 
     def save(self, step: int, together: bool) -> bytes:
         return codec.encode(self._beats) if self._beats else b""
