@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 862: 785 fixed, 48 partly fixed, 3 open, 20 shown to be impossible, 6 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 862: 784 fixed, 49 partly fixed, 3 open, 20 shown to be impossible, 6 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -77,6 +77,7 @@ some of them. Of 862: 785 fixed, 48 partly fixed, 3 open, 20 shown to be impossi
 | [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | partly fixed | A pause is `applied`, but the run goes on while a series' reaction raises |
 | [1309](bug-1309-sound-move-needs-the-word.md) | shown to be impossible | A move that loses nothing can need `--accept-loss` |
 | [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | shown to be impossible | A client that keeps asking, on an overloaded token, sees few steps |
+| [1405](bug-1405-large-tracks-forgotten-together.md) | partly fixed | Many or large forgotten tracks can lose their final maps |
 | [1414](bug-1414-early-checkpoint-shifts-records.md) | partly fixed | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
 | [1430](bug-1430-records-repay-slowly.md) | tried and failed | A record that has run ahead takes half of its share for up to 100 s |
 | [1432](bug-1432-handlers-in-turn-taken-for-a-stop.md) | tried and failed | A group whose handlers are slow on different ranks is taken for a stop |
@@ -839,7 +840,6 @@ some of them. Of 862: 785 fixed, 48 partly fixed, 3 open, 20 shown to be impossi
 | [1402](bug-1402-outage-over-a-deletion.md) | fixed | An outage across a deletion lost the records that the nodes had kept |
 | [1403](bug-1403-late-firing-breaks-every-resume.md) | fixed | A plain resume fired an alarm ahead of a confirmed command, and then every resume failed |
 | [1404](bug-1404-final-maps-lost-in-a-resume.md) | fixed | Forgotten tracks lost their final maps in a resume, or through two gateways |
-| [1405](bug-1405-large-tracks-forgotten-together.md) | fixed | Many or large forgotten tracks can lose their final maps |
 | [1406](bug-1406-alarm-forgets-its-missed-steps.md) | fixed | An alarm forgot that it had missed steps |
 | [1407](bug-1407-series-of-a-record-not-begun.md) | fixed | While a resume caught up, `series` read a record that had not begun |
 | [1408](bug-1408-what-if-changes-the-past-before-its-skip.md) | fixed | A skip changed the past before the skipped command |
