@@ -11,7 +11,7 @@ A model that had not written the changes made these verdicts, so they are model-
 | `gateway/test_command_backlog.py` | `per_step` has gone, so a reaction of 80 ms keeps commands to one a step | The budget then held the burst back by itself. With the limit on open commands removed, the old test failed with 900 acks, and the new one passed with 136 | A third case has the command timed as free first. It gets 168 to 175 acks under the same bound of 200, and 900 without the limit |
 
 For that trial, the allowances for a solver with no `last` moved from `test_abacus.py` into `check_by_contract`, in `faults/abacus/checks.py`. Their logic is the same, and other solvers get none.
-The reviewer wrote these two repairs and [the tests of a dip in the rate](dip-in-the-rate.md), and no other model has checked them.
+The reviewer wrote these two repairs, which [another model checked](#a-second-review). It also wrote [the tests of a dip in the rate](dip-in-the-rate.md), and no other model has checked those.
 
 ## The other changes by testers
 
@@ -54,3 +54,29 @@ Nothing in `overload/` changed.
 | New expected failures | Two in `past/test_early_checkpoints.py`, and one in `tracks/test_lost_copies.py` | They show faults that are still open, and replace no test of a release. One is the full form of a new test that failed, on the same workload: a record lists a false gap after a resume |
 | New skips | `launch/test_home.py` and `upgrades/test_mixed_releases.py` need etcd, and `tests/faults/test_site.py` needs namespaces | Each is in a new test, and depends only on the machine |
 | `budget=` | Nine new uses, all in new tests of other things than the budget | No existing test's budget was raised |
+
+## A second review
+
+A model that had written none of these changes, nor the review above, made these verdicts.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `simulator/test_seeds.py` | It wants each rare branch 6 times in 150 seeds, where it wanted it once in the first 25 | As strict as a rate, but not seed for seed. See below |
+| `solvers/clocks_apart.py` | At one step, the other ranks wait up to 2 s for rank 0 | Stricter, since the hard order of ranks no longer depends on a sleep of 20 ms. The deadlines and assertions are the same. The five passing cases that reach that step still pass, and the expected failure still fails by its hang |
+| The trial `abacus-closings-unnamed` | It is back | As strict, by reading. Its entry and settings are those of f1502234, and a solver that passes `last` gets no allowance |
+| `gateway/test_command_backlog.py` | The case that is priced as free | As strict. It has the old 900 commands, 5 s, budget and bound of 200 acks, and also bounds the steps. It passed 9 runs of 9. The five that were counted got 168 or 169 acks, two of them while sharing two cores with six busy loops. A freeze of over 2 s would lift the limit by design, as it would in the old test |
+| The nine set-ups in `launch/` | A successor's copy is adopted, and a rehearsal can't write to the old log | The review above covers them. Their diffs remove no assertion |
+| `past/test_early_checkpoints.py`, a solver that closes | The new test now ends its job in the ordinary way | Sound. It demands a complete track from before and after the closing. Its first form was never committed, so the two could not be compared |
+| The same, an uneven solver and format 5 | The new test was split after it failed | As strict together. The passing half omits only one record's gaps, and a strict expected failure has the full assertion on the same workload. That fault is still open |
+
+**The seeds.** The old form fails on today's code and the new one passes, so the new one does not imply the old. But the branch is no rarer. A recount found a refused checkpoint in 13 of 150 seeds, both at f1502234 and now, and no broken promise. The first moved from the 23rd seed to the 26th.
+Both forms ask for one seed in 25. If seeds are independent, the new form is likelier to fail at that rate or below. It is less likely to notice a small fall that stays above it:
+
+| Share of seeds that reach the branch | The old form fails | The new form fails |
+|---|---|---|
+| 8.7%, as today | 10% | 1% |
+| 6% | 21% | 11% |
+| 4%, the limit | 36% | 44% |
+| 2% | 60% | 92% |
+
+The new form runs 98 seeds today, and took 200 s on a core that it shared for most of that time.
