@@ -259,6 +259,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Review of the console's changed tests](review-console.md)
 - [Review of the tests that changed with the log's home](review-one-home.md)
 - [Review of the tests that the testers changed](review-testers-changes.md)
+- [The record check after the rules against losses](record-check-of-the-rules.md)
 
 ## Saltmarsh
 

@@ -87,3 +87,17 @@ Four such runs at once on eight cores overloaded the load's senders, and showed 
 An agent starts with 37.0 MB of its own, against 35.9 to 36.0. It imports 18 more modules, of which 15 belong to the log and come through `log/home.py`. They cost a step nothing, and we left them.
 
 The rest is the heap's high-water mark, which an agent keeps on purpose so that replies don't fault their pages in again. Under one load it grew by 9 and 15 MB in the release's two agents, and by 6 and 10 MB in today's. In three pairs of runs the peak was 56, 67 and 69 MB for the release, and 67, 63 and 71 MB with the fixes.
+
+## Service on Apart
+
+These are `python -m bench apart --work 2`, with 60 s of turns, on a virtual machine with 32 AMD EPYC cores. The two commits ran alternately, with the two rates side by side on 16 cores each. The host's speed varied, which the step shows.
+
+| Pair | Step, ms: f1502234, 25341b0a | Served of 400 a second, % | Served a second, of 800 |
+|---|---|---|---|
+| 1, with cores kept back by the host | 191, 173 | 32, 50 | 219, 223 |
+| 2 | 141, 150 | 88, 81 | 389, 348 |
+| 3 | 142, 143 | 83, 77 | 386, 380 |
+| 4 | 108, 146 | 100, 72 | 553, 379 |
+
+In the two pairs with like steps, the rules serve 2 to 10% less. `upkeep` still reads about 0.1 points higher. So it has not been shown that Apart serves no less, and it probably serves a little less.
+Before the look at the memory limit was made cheaper, three pairs served 67, 77 and 92% at f1502234, against 61, 87 and 73%.

@@ -1,0 +1,24 @@
+# The record check after the rules against losses
+
+A checker that the rules' authors had not written records what clients send and get back while processes are killed, frozen and cut off, at the default budget. It compares that with a model of the solver.
+[Fifteen runs](what-a-result-covers.md) before the last fixes were clean. These four are of commit 25341b0a, with the checker unchanged.
+
+| Seed | Log | Acks | Checks | Result |
+|---|---|---|---|---|
+| 7701 | SQLite | 764 | 44,666 | Flagged, only in its resume with skips |
+| 7702 | etcd | 1,205 | 66,118 | Clean |
+| 7703 | SQLite, with bad disks and closings | 840 | 30,713 | Clean |
+| 7704 | etcd, with bad disks | 1,438 | 101,856 | Clean |
+
+Eight lies were planted in a copy of each record, and all were seen.
+
+## What seed 7701 showed
+
+Command 206 began a forcing, 218 ended it with a `set`, and 224 then cancelled it, which was `rejected`. The resume skipped 218. So the forcing was in force at 224, and the checker expected the `cancel` to apply.
+It stayed `rejected`, as the log had it, and the forcing went on. The checker's model and the solver differed from that step on.
+
+A small script of those three commands gives the same result at f1502234, so the rules did not cause it. The history is true to what ran: in a copy of the checker that lets a logged rejection stand, that record has no violation.
+No second model has checked that copy.
+
+It may still surprise somebody who asked for the forcing to end, and its `error` is no longer true. It was found too late to change, and has no test. The manual now states it.
+The cure is either to try such a `cancel` anew after a skip, or to make a branch the only way to change the past.
