@@ -16,8 +16,14 @@ CASES = [
 
 @pytest.mark.parametrize(("dt", "offer", "ranks"), CASES)
 def test_they_reach_the_action_though_they_wait_for_each_other_outside_mpi(start_cluster, tmp_path, dt, offer, ranks):
+    """The known hang doesn't come in every run, so that case must get through six runs to pass."""
+    for number in range(6 if dt > 1 and offer == "reductions" else 1):
+        reach_the_action(start_cluster, tmp_path / f"marks{number}", dt, offer, ranks)
+
+
+def reach_the_action(start_cluster, folder, dt, offer, ranks):
     """With `dt`, the clocks leap to five such steps before the moment."""
-    (folder := tmp_path / "marks").mkdir()
+    folder.mkdir()
     program = SOLVERS / "clocks_apart.py"
     command = [sys.executable, "-m", "mpi4py", program, folder, offer]
     with start_cluster(command=command, nodes=1, ranks=ranks, mpi=True).connect(timeout=60) as run:
