@@ -16,7 +16,7 @@ from livesteer.model.parts import CellsPart, Layout, MeshPart
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import load_view
-from livesteer.views import batch, stock_views
+from livesteer.views import batch, builtin_views
 
 _DOMAIN = (0.0, 0.0, 1.0, 1.0)
 _PATCH = 32
@@ -69,7 +69,7 @@ def cells(count: int, shuffled: bool, repeats: int) -> None:
     mesh = make_pieces(spec, [CellsPart(0, topology, values)], 0, 0.0)
 
     def cost_us(pieces: Any, view: str, args: dict[str, Any]) -> float:
-        path = stock_views(pieces.spec.kind)[view].path
+        path = builtin_views(pieces.spec.kind)[view].path
         question = batch.pack(1, "it", path, load_view(path).plan(pieces.spec, args, 1))
         np.add(other, 1, out=other)
         began = thread_time()

@@ -73,7 +73,7 @@ class Greed:
 CASES = {
     "pool": Greed(_window, connections=200),
     "deep": Greed(_window, depth=64),
-    "dear": Greed(_huge_window),
+    "expensive": Greed(_huge_window),
     "storm": Greed(_write, connections=20, depth=8),
     "schedules": Greed(None),
 }

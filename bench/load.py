@@ -23,7 +23,7 @@ import livesteer.aio
 from bench.answers import compact, digest
 from bench.record import Asked, Header, Logged, Ordered, Planned, Record, Writer, read_record
 from bench.turns import LoadClock
-from bench.workload import Grid, Load, Order, Question, Schedule
+from bench.workload import Action, Grid, Load, Question, Schedule
 
 SAVE_EVERY_S = 0.25
 CONNECT_S = 120.0
@@ -47,7 +47,7 @@ def ask(water: Any, question: Question, timeout_s: float) -> Awaitable[Any]:
     return getattr(water, kind)(field, timeout=timeout_s, **region)
 
 
-def send(run: Any, order: Order, timeout_s: float, solver: str = "saltmarsh") -> Awaitable[Any]:
+def send(run: Any, order: Action, timeout_s: float, solver: str = "saltmarsh") -> Awaitable[Any]:
     if solver == "stencil":
         if order.kind == "breach":
             return run["burner"].set(power=order.mark, timeout=timeout_s)
@@ -72,7 +72,7 @@ class Sender:
         timed = [(at, client, what) for client in clients for at, what in Schedule(load, grid, client).requests()]
         self.timed = sorted(timed, key=lambda item: item[0])
         measured = [type(what) for at, client, what in timed if at >= load.warm_up_s and client != load.runaway]
-        writer.add(Planned(measured.count(Question), measured.count(Order)))
+        writer.add(Planned(measured.count(Question), measured.count(Action)))
         writer.flush()
 
     async def run(self, connection: Path, parent: Connection) -> None:
@@ -126,7 +126,7 @@ class Sender:
             if self.clock.now() > end:
                 break
 
-    async def _order(self, client: int, order: Order, due: float) -> None:
+    async def _order(self, client: int, order: Action, due: float) -> None:
         self.numbers[client] += 1
         ordered = Ordered(client, self.numbers[client], order, due)
         try:

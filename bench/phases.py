@@ -243,7 +243,7 @@ async def _mean_status(run: Any, clock: LoadClock, begin: float, end: float) -> 
     return status
 
 
-async def _ask_dear_views(water: Any, clock: LoadClock, end: float) -> int:
+async def _ask_expensive_views(water: Any, clock: LoadClock, end: float) -> int:
     """Returns how many were answered."""
     (x0, y0, x1, y1), answered = water.spec.domain, 0
     while (left_s := end - clock.now()) > 0:
@@ -259,7 +259,11 @@ async def _ask_dear_views(water: Any, clock: LoadClock, end: float) -> int:
 async def _stir(kind: str, run: Any, gatherer: Gatherer, clock: LoadClock, begin: float, end: float) -> dict[str, int]:
     """Returns any figures of its own."""
     if kind == "views":
-        return {"dear_views": sum(await asyncio.gather(*[_ask_dear_views(run["water"], clock, end) for _ in range(4)]))}
+        return {
+            "expensive_views": sum(
+                await asyncio.gather(*[_ask_expensive_views(run["water"], clock, end) for _ in range(4)])
+            )
+        }
     if kind == "whole-gather":
         await gatherer.attempt(run["water"])
     elif kind in GATHERING:

@@ -16,7 +16,7 @@ import numpy as np
 from bench.answers import Extreme, Patches, Samples, digest, patch_boxes
 from bench.oracle import inside
 from bench.record import Asked, Logged, Ordered, Record
-from bench.workload import Grid, Lattice, Order, Question, sample_points
+from bench.workload import Action, Grid, Lattice, Question, sample_points
 
 
 def describe(asked: Asked) -> str:
@@ -46,7 +46,7 @@ def entries_of(record: Record) -> list[tuple[Ordered, list[Logged]]]:
     for ordered in record.ordered:
         drawn[ordered.order.mark].append(ordered.order)
 
-    def is_of(entry: Logged, order: Order) -> bool:
+    def is_of(entry: Logged, order: Action) -> bool:
         return _has_box(entry, order) or not any(_has_box(entry, other) for other in drawn[order.mark])
 
     return [
@@ -54,7 +54,7 @@ def entries_of(record: Record) -> list[tuple[Ordered, list[Logged]]]:
     ]
 
 
-def _has_box(entry: Logged, order: Order) -> bool:
+def _has_box(entry: Logged, order: Action) -> bool:
     return order.kind not in ("add", "set") or set(order.box) <= set(_numbers(entry.args))
 
 

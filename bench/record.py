@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from bench.answers import Answer
-from bench.workload import Grid, Load, Order, Question
+from bench.workload import Action, Grid, Load, Question
 
 _LENGTH = struct.Struct("<I")
 
@@ -55,7 +55,7 @@ class Asked(Struct, array_like=True, tag=2):
 class Ordered(Struct, array_like=True, tag=3):
     client: int
     number: int  # its place among the client's commands
-    order: Order
+    order: Action
     due: float
     acked: float | None = None
     confirmed: float | None = None

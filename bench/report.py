@@ -31,7 +31,7 @@ HEADING = _ROW.format(
 _EXTRAS = {
     "planted": "planted {}%",
     "gather_gb_s": "gathered {} GB/s",
-    "dear_views": "{} dear views were answered",
+    "expensive_views": "{} expensive views were answered",
     "runaway_per_s": "the runaway got {}/s",
     "gauge_values": "{} gauge values",
     "gaps": "{} gaps",

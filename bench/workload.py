@@ -104,7 +104,7 @@ class Question(Struct, frozen=True, array_like=True):
         return self.kind == "window" and self.shape[1] > LARGE_SHAPE[1] / 2
 
 
-class Order(Struct, frozen=True, array_like=True):
+class Action(Struct, frozen=True, array_like=True):
     kind: str
     box: Box
     mark: float  # the value written, or the left edge of a region that is refined or reset
@@ -119,11 +119,11 @@ class Schedule:
         self.places = np.random.default_rng([load.seed, 0]).uniform(0.15, 0.85, (HOT_PLACES, 2))
         self.random = np.random.default_rng([load.seed, 1, client])
 
-    def requests(self) -> list[tuple[float, Question | Order]]:
+    def requests(self) -> list[tuple[float, Question | Action]]:
         """(seconds from the start, request), in order of time."""
         load = self.load
         rate = load.runaway_rate if self.floods else load.rate / load.clients
-        timed: list[tuple[float, Question | Order]] = [(at, self._question()) for at in self._bursts(rate)]
+        timed: list[tuple[float, Question | Action]] = [(at, self._question()) for at in self._bursts(rate)]
         if not self.floods:  # in pairs on average, so that one client has several commands in flight
             timed += [(at, self._order()) for at in self._bursts(load.command_rate / load.clients, mean=2)]
         return sorted(timed, key=lambda pair: pair[0])
@@ -194,17 +194,17 @@ class Schedule:
             return "speed"
         return "level" if self.random.random() < 0.9 else "inflow"
 
-    def _order(self) -> Order:
+    def _order(self) -> Action:
         kind = self._pick({"storm": STORM_SHARES, "commands": BUSY_SHARES}.get(self.load.mix, COMMAND_SHARES))
         if kind == "refine" and not (self.load.refine and self.load.solver == "saltmarsh"):
             return self._order()
         if kind in ("refine", "reset"):
             box = self._box(0.01 * self.load.reach, 0.02 * self.load.reach)
-            return Order(kind, box, box[0])
+            return Action(kind, box, box[0])
         source = (1, 20) if self.load.solver == "stencil" else (100, 400)
         low, high = {"add": (-10, 25), "set": (0, 50), "breach": source}[kind]
         mark = int(self.random.integers(low << 30, high << 30)) / 2**30
-        return Order(kind, self.lattice.around(self._box(0.02 * self.load.reach, 0.1 * self.load.reach)), mark)
+        return Action(kind, self.lattice.around(self._box(0.02 * self.load.reach, 0.1 * self.load.reach)), mark)
 
 
 def sample_points(question: Question) -> tuple[np.ndarray, np.ndarray]:

@@ -18,7 +18,7 @@ import saltmarsh.cli
 from livesteer.client.declared import describe_param
 from livesteer.front import http, metrics, routes, server
 from livesteer.model.kinds import TRAITS, code_at
-from livesteer.views import stock_views
+from livesteer.views import builtin_views
 from livesteer.wire import api
 
 DOCS = Path(__file__).parent
@@ -97,11 +97,11 @@ def python_page() -> Iterator[str]:
 
 
 def views_page() -> Iterator[str]:
-    yield "# Stock views and commands"
+    yield "# Built-in views and commands"
     yield "Arguments in brackets are optional. [Views and commands](../concepts/views.md) explains the results."
     notes: dict[tuple[str, str], None] = {}
     for kind, traits in TRAITS.items():
-        calls = [(name, view.params, view.doc) for name, view in stock_views(kind).items()]
+        calls = [(name, view.params, view.doc) for name, view in builtin_views(kind).items()]
         if traits.commands:
             calls += [(name, params, it.__doc__) for name, (params, it) in code_at(traits.commands).items()]
         rows = []

@@ -30,7 +30,7 @@ import livesteer
 import livesteer.aio
 from bench.answers import compact, digest
 from bench.load import ask, send
-from bench.workload import Grid, Load, Order, Question, Schedule
+from bench.workload import Action, Grid, Load, Question, Schedule
 from faults import gathers
 from faults.record import Read, Sent
 
@@ -133,7 +133,7 @@ class Client:
             else:
                 read.flaw = flaw_in_part(question, reply)
 
-    async def _order(self, order: Order, due: float) -> None:
+    async def _order(self, order: Action, due: float) -> None:
         sent = Sent(self._number, len(self.sent) + 1, order, due)
         self.sent.append(sent)
         deadline_s = self._random.choice(self._deadlines_s) if self._writes else PATIENT_S
@@ -153,7 +153,7 @@ class Client:
         if self._reads_back():
             await self._ask(Question("window", "inflow", inset(order), (7, 11)), time.time())
 
-    def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
+    def _send(self, order: Action, deadline_s: float) -> Awaitable[Any]:
         return send(self._run, order, deadline_s)
 
     async def _until_logged(self, sent: Sent, deadline_s: float) -> Any:
@@ -179,10 +179,10 @@ class Stormer(Client):
     def _reads_back(self) -> bool:
         return self._random.random() < READ_BACK_RATE / self._crowd.stormer_rate
 
-    async def _order(self, order: Order, due: float) -> None:
+    async def _order(self, order: Action, due: float) -> None:
         """So many random marks would now and then repeat, so the fraction is the command's own."""
         mark = math.floor(order.mark) + (len(self.sent) << 10 | self._number) / 2**30
-        await super()._order(Order(order.kind, order.box, mark), due)
+        await super()._order(Action(order.kind, order.box, mark), due)
 
 
 class Viewer(Client):
@@ -244,12 +244,12 @@ class BulkClient(Client):
             fractions, cells = np.array([self._random.uniform(0.1, 0.3), 0.4, 0.5, 0.6]), 2 * self._grid.cells
             box = self._grid.box(fractions if is_cut else np.round(fractions * cells) / cells + 1e-9 * fractions)
             self._resampling[box] = "surface" if is_cut else None
-            self._tasks.spawn(self._order(Order("scatter", box, box[0]), time.time()))
+            self._tasks.spawn(self._order(Action("scatter", box, box[0]), time.time()))
             for field in GATHERED_FIELDS:
                 self._tasks.spawn(self._gather(field))
                 await asyncio.sleep(ROUND_S / len(GATHERED_FIELDS))
 
-    def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
+    def _send(self, order: Action, deadline_s: float) -> Awaitable[Any]:
         shape = (self._crowd.scattered_side,) * 2
         values = np.random.default_rng(self._random.getrandbits(64)).uniform(-0.1, 0.1, shape)
         resample = self._resampling[order.box]  # By default, a box that cuts through cells is rightly partial.
@@ -293,7 +293,7 @@ def flaw_in_refusal(error: livesteer.SteeringError) -> str:
     return ""
 
 
-def inset(order: Order) -> tuple[float, float, float, float]:
+def inset(order: Action) -> tuple[float, float, float, float]:
     """The command's box, moved in a little so that no sample falls on a cell's edge."""
     x0, y0, x1, y1 = order.box
     return x0 + 0.0131, y0 + 0.0173, x1 - 0.0057, y1 - 0.0031

@@ -35,7 +35,7 @@ class Keeping:
         self._shown: dict[int, list[float]] = {}
 
     def own(self, history: list[Logged]) -> list[int]:
-        """The indices of its orders, and of one firing of each alarm that has fired."""
+        """The indices of its monitors, and of one firing of each alarm that has fired."""
         firings = {it.args.get("alarm"): it.index for it in history}
         return [*self._indices, *(firings[name] for name in self._fired)]
 

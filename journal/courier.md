@@ -21,7 +21,7 @@ here are its µs a step: one node of four padded ranks, 250 queries a second and
 
 ## The design
 
-`native/courier.c` is the link's protocol and the bells' reader. It decides nothing, and repeats what Python has just done.
+`native/fast_path.c` is the link's protocol and the bells' reader. It decides nothing, and repeats what Python has just done.
 
 - After Python has staged a batch, it stages those like it for 4 s.
 - Before a look, Python has it remember the words that reports are made from. While none changes, a look would find nothing.

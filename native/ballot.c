@@ -27,7 +27,7 @@ typedef struct {
     double offers[OFFERS];
     double kept; /* the last frame that every rank has kept */
     double call; /* an agent has news for the accounts, so the next ballot is to settle them */
-    double standing;
+    double persistent;
     double times[TIMES];
     Range batches[]; /* by gateway */
 } Words;
@@ -52,7 +52,7 @@ typedef struct {
     long marks, gateways;
     Gateway *gateway;
     long long published, reductions, have, calls, shown;
-    double shown_step, proved, due_s, standing, standing_least;
+    double shown_step, proved, due_s, persistent, persistent_least;
     char stirred, called, cramped, eventful, asked;
 } Votes;
 
@@ -134,7 +134,7 @@ static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
     words->news = -(it->stirred || it->called || args[3] == Py_True);
     memcpy(words->offers, it->at[OFFERED], sizeof words->offers);
     words->kept = it->cramped ? 0 : it->published;
-    words->standing = it->standing;
+    words->persistent = it->persistent;
     for (int at = 0; at < TIMES; at++) words->times[at] = -times[at];
     if (words->news && tell(it, NAME("_cast_news"), NULL)) return NULL;
     words->call = -(WORD(CALLS) != it->calls);
@@ -157,7 +157,7 @@ static PyObject *count(Votes *it, PyObject *in_step) {
         double doubt_s = SKEW_S + CLOCK_DRIFT * times[BUSY] + DELAYS_IN_REACH * times[TAKEN];
         sensor->lead_s = fmax(times[BUSY] - sensor->busy_s - doubt_s, 0) / DELAYS_IN_REACH;
     }
-    it->standing_least = words->standing;
+    it->persistent_least = words->persistent;
     if ((it->eventful = words->news < 0) && tell(it, NAME("_count_news"), in_step)) return NULL;
     it->called |= words->call < 0 || sensor->elapsed_s + HASTE * sensor->most_s >= it->due_s;
     if (words->kept > it->proved) {
@@ -219,7 +219,7 @@ static PyMethodDef methods[] = {
 static PyMemberDef members[] = {
     OPEN(published, T_LONGLONG), OWN(reductions, T_LONGLONG), OWN(have, T_LONGLONG), OWN(calls, T_LONGLONG),
     OWN(shown_step, T_DOUBLE), OWN(proved, T_DOUBLE), OWN(due_s, T_DOUBLE),
-    OPEN(standing, T_DOUBLE), OPEN(standing_least, T_DOUBLE), OPEN(stirred, T_BOOL), OWN(called, T_BOOL),
+    OPEN(persistent, T_DOUBLE), OPEN(persistent_least, T_DOUBLE), OPEN(stirred, T_BOOL), OWN(called, T_BOOL),
     OPEN(cramped, T_BOOL), OPEN(eventful, T_BOOL), OPEN(asked, T_BOOL), {NULL},
 };
 /* clang-format on */

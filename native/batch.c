@@ -238,7 +238,7 @@ static int record_failure(Batch *batch, RecordHead *record) {
     return take_body(batch, result, record);
 }
 
-/* Stock views never wait, so time without the core is another process's. In an agent, a view in Python may wait. */
+/* Built-in views never wait, so time without the core is another process's. In an agent, a view in Python may wait. */
 static double now_s(const Batch *batch, int view) {
     return clock_s(view == IN_PYTHON && !batch->in_rank ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID);
 }

@@ -14,7 +14,7 @@ typedef struct {
 typedef struct {
     int64_t serial, step;
     double time;
-    int64_t index, fleeting, revision, slot, generation, size, ordinal;
+    int64_t index, in_place, revision, slot, generation, size, ordinal;
 } FrameRow;
 
 typedef struct {
@@ -27,7 +27,7 @@ typedef struct {
     int64_t lasting; /* the newest that was made so, until it or a later one is safe */
     int64_t safe;    /* if it is older than the newest that is proved */
     int64_t before;  /* the one before the newest, unless that is lasting */
-    int64_t fleeting, revision; /* of the newest; the revision is negative once the rank has sat a frame out */
+    int64_t in_place, revision; /* of the newest; the revision is negative once the rank has sat a frame out */
     Serials unproved;           /* what must stay until the newest is proved */
     Serials proved;             /* and from then on */
     Serials least;              /* and from then on, if there would otherwise be a further copy */

@@ -72,7 +72,7 @@ static PyObject *finish(Kept *it, PyObject *const *args, Py_ssize_t given) {
         .step = PyLong_AsLongLong(args[3]),
         .time = PyFloat_AsDouble(args[4]),
         .index = PyLong_AsLongLong(args[5]),
-        .fleeting = PyObject_IsTrue(args[6]),
+        .in_place = PyObject_IsTrue(args[6]),
         .revision = PyLong_AsLongLong(args[7]),
         .slot = buffer->slot,
         .generation = buffer->generation + 1,
@@ -92,17 +92,17 @@ static PyObject *finish(Kept *it, PyObject *const *args, Py_ssize_t given) {
     fence();
     row->serial = serial;
     if (new.revision != it->revision) it->offers[REVISED_OFFER] = -serial;
-    if (new.revision != it->revision || new.fleeting != it->fleeting || serial != it->newest + 1)
+    if (new.revision != it->revision || new.in_place != it->in_place || serial != it->newest + 1)
         it->words[STEADY] = serial;
     fence();
     it->words[NEWEST] = serial;
 
-    it->fleeting = new.fleeting, it->revision = new.revision;
+    it->in_place = new.in_place, it->revision = new.revision;
     if (lasting) it->lasting = serial;
     it->before = lasting ? 0 : it->newest;
     it->newest = serial;
     it->recent = (Serials){least(it->recent.count + 1, 3), {serial, it->recent.at[0], it->recent.at[1]}};
-    it->offers[SAFE_OFFER] = new.fleeting ? 0 : serial;
+    it->offers[SAFE_OFFER] = new.in_place ? 0 : serial;
     it->offers[LASTING_OFFER] = it->lasting;
     return settle(it);
 }

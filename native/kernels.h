@@ -371,9 +371,9 @@ typedef struct {
 int batch_answer(Batch *batch, const char *questions, size_t size);
 void batch_close(Batch *batch);
 
-/* ---- lane.c, courier.c ---- */
+/* ---- lane.c, fast_path.c ---- */
 
-int add_courier_type(PyObject *module);
+int add_fast_path_type(PyObject *module);
 int add_pool_types(PyObject *module);
 PyObject *py_stage(PyObject *module, PyObject *args);
 PyObject *py_staged(PyObject *module, PyObject *args);

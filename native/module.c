@@ -108,7 +108,7 @@ static PyMethodDef functions[] = {
 };
 
 static PyModuleDef_Slot slots[] = {
-    {Py_mod_exec, add_ballot_types}, {Py_mod_exec, add_courier_type}, {Py_mod_exec, add_pool_types}, {0}};
+    {Py_mod_exec, add_ballot_types}, {Py_mod_exec, add_fast_path_type}, {Py_mod_exec, add_pool_types}, {0}};
 static struct PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, "livesteer._native", "The hot spots.", 0, functions, slots};
 

@@ -1,4 +1,4 @@
-/* The loops of stock writes: one number, set or added in a box of floats, and a scatter's means along one axis.
+/* The loops of built-in writes: one number, set or added in a box of floats, and a scatter's means along one axis.
  * The rules are in livesteer/commands. */
 #include "kernels.h"
 

@@ -31,8 +31,8 @@ def declare(domain: Any, cells: Any) -> list[ObjectSpec]:
     reset = CommandSpec({"region": Param(type="region")})
 
     def complete(spec: ObjectSpec, **own: CommandSpec) -> ObjectSpec:
-        stock = {name: declared for name, (declared, _) in commands.stock_commands(spec).items()}
-        return replace(spec, views=views.stock_views(spec.kind), commands=stock | own)
+        builtin = {name: declared for name, (declared, _) in commands.builtin_commands(spec).items()}
+        return replace(spec, views=views.builtin_views(spec.kind), commands=builtin | own)
 
     return [
         complete(water, refine=refine, reset=reset),
@@ -42,11 +42,11 @@ def declare(domain: Any, cells: Any) -> list[ObjectSpec]:
 
 
 class Marsh:
-    """One rank's `water`. It is also the target that Livesteer's stock commands expect."""
+    """One rank's `water`. It is also the target that Livesteer's built-in commands expect."""
 
     def __init__(self, boundary: Any) -> None:
         self.spec = declare(boundary.domain, boundary.cells)[0]
-        self._handlers = {name: handler for name, (_, handler) in commands.stock_commands(self.spec).items()}
+        self._handlers = {name: handler for name, (_, handler) in commands.builtin_commands(self.spec).items()}
         self._revision = None
         self.turns = Plan()._asdict()
         self.update(boundary)

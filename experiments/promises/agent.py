@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from pathlib import Path
 
-from livesteer.agent.courier import Courier
+from livesteer.agent.fast_path import Courier
 from livesteer.cli import main
 
 take_count = Courier.take_count

@@ -5,7 +5,7 @@ python experiments/query/standing.py
 
 from unittest.mock import patch
 
-from livesteer.gateway.standing import Standing
+from livesteer.gateway.persistent import Standing
 from tests.races.test_subscriptions import watching
 from tests.simulator.world import Shape, World
 

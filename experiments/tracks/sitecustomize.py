@@ -46,7 +46,7 @@ def lines_of_tiles(sampler):
 def instrument():
     from livesteer import _native
     from livesteer.rank.boundary.boundary import Boundary
-    from livesteer.rank.orders.tracks import Tracks
+    from livesteer.rank.monitors.tracks import Tracks
 
     spent, serve = defaultdict(float), Boundary._serve
 

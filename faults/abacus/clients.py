@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from bench.workload import Order, Question
+from bench.workload import Action, Question
 from faults.abacus import shapes
 from faults.abacus.fronts import FRONTS, Json, Refusal
 from faults.abacus.shapes import DOMAIN, HEIGHT, MESHES, NAMES, POINTS, WIDTH
@@ -102,7 +102,7 @@ class Client:
                     plan.listing = "is not listed" if waits else "is listed after its cancellation"
 
     async def _submit(self, call: Any) -> Sent:
-        order = Order(call[1], DOMAIN, mark_of(_fields(call)))
+        order = Action(call[1], DOMAIN, mark_of(_fields(call)))
         sent = Sent(self._number, len(self.sent) + 1, order, time.time(), front=self.front.name, call=call)
         self.sent.append(sent)
         try:

@@ -87,7 +87,7 @@ class Model:
                 return "failed"
             statuses.append(self._change(part["key"].partition("#")[0], part["name"], part["args"]))
             if statuses[-1] == "failed":  # which ends its group
-                if place == first_own:  # The stock commands that it began with are taken back.
+                if place == first_own:  # The built-in commands that it began with are taken back.
                     self.loads = before
                 break
         return next(status for status in ("failed", "partial", "missed", "applied") if status in statuses)

@@ -10,4 +10,4 @@ A model found it, testing the fix of [bug 940](bug-940-stock-writes-overrun-unev
 
 **Cost.** If ranks take turns at rare steps that are as long as that, what their meetings lose then is not charged. A group of slow handlers [escapes too](bug-1432-handlers-in-turn-taken-for-a-stop.md).
 
-**Test.** `test_ranks_that_are_stopped_in_turn_make_no_command_dear_and_no_ballot_long` in `tests/simulator/test_meetings.py`.
+**Test.** `test_ranks_that_are_stopped_in_turn_make_no_command_expensive_and_no_ballot_long` in `tests/simulator/test_meetings.py`.

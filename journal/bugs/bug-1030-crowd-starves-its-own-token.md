@@ -26,4 +26,4 @@ An older test of a joining crowd's waits turned out to hold for only half of 16 
 **What is left.** A dead run earns nothing, and a token's clients share its fixed allowance of slow commands. So after one loop has used a third of it, fewer of the others get one acked than with tokens of their own. They are refused with the cause.
 Clients that open a connection for each query, as over plain HTTP, can't be told from each other.
 
-**Tests.** Eleven expected failures in `tests/overload/test_admission.py` now pass. In a new case there, a client of cheap queries had 0 and 2 of about 40 served, and now has all. The dead run's is expected to fail, in `tests/races/test_dear_commands.py`.
+**Tests.** Eleven expected failures in `tests/overload/test_admission.py` now pass. In a new case there, a client of cheap queries had 0 and 2 of about 40 served, and now has all. The dead run's is expected to fail, in `tests/races/test_expensive_commands.py`.

@@ -15,4 +15,4 @@ Once the budget is used in full, serving more within 5% needs cheaper work. Noth
 
 **Tried.** In the simulator, up to 16 steps were let share a boundary, and not four. A slow host then gave 191 answers a second for 188. Beside a dear record, 56% were served for 55%, and the longest wait went from 1.1 to 2.2 s. So no fixed cost is left to save.
 
-**Test.** `test_a_load_that_fits_alone_is_served_beside_a_dear_record`, in `tests/simulator/test_held_back.py`, is expected to fail. So is `test_the_standard_load_is_served_on_a_host_where_it_costs_more`.
+**Test.** `test_a_load_that_fits_alone_is_served_beside_an_expensive_record`, in `tests/simulator/test_held_back.py`, is expected to fail. So is `test_the_standard_load_is_served_on_a_host_where_it_costs_more`.

@@ -9,4 +9,4 @@ State: open
 **Tried.** A busy user's window already shrinks, to a 64th, while others ask. That took the p99 from 80 ms to 14. One query of theirs is always in flight, and it can't be interrupted, so what is left is the time of one query.
 Only a quicker query, or views that can be interrupted, would shorten that. The manual now says that others are served, and may wait longer.
 
-**Test.** `test_anothers_dear_queries_lengthen_no_wait`, in `tests/overload/test_admission.py`, is expected to fail.
+**Test.** `test_anothers_expensive_queries_lengthen_no_wait`, in `tests/overload/test_admission.py`, is expected to fail.

@@ -10,7 +10,7 @@ A model found it, testing the fix of [bug 757](bug-757-orders-are-thinned.md), w
 
 **Fix.** They keep half of the budget, unless the upkeep of periods with no commands leaves less.
 
-**Test.** `test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_orders`, in `tests/past/test_firm_orders.py`.
+**Test.** `test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_orders`, in `tests/past/test_firm_monitors.py`.
 
 **Cost.** Beside such a series, the total can pass 5%. An acked series can't be refused either. Both must act at every step, so either one is broken off, which was this bug, or one becomes cheaper.
 

@@ -10,6 +10,6 @@ A model found it, testing the fix of [bug 757](bug-757-orders-are-thinned.md), w
 
 **Fix.** Whenever one leaves, the rest are measured anew.
 
-**Test.** `test_forgetting_a_dear_track_just_before_its_stop_does_not_stop_an_alarm_in_its_place`, in `tests/past/test_firm_orders.py`.
+**Test.** `test_forgetting_an_expensive_track_just_before_its_stop_does_not_stop_an_alarm_in_its_place`, in `tests/past/test_firm_monitors.py`.
 
 **Cost.** None.

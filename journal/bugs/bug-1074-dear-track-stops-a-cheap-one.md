@@ -10,6 +10,6 @@ A model found it, testing the fix of [bug 757](bug-757-orders-are-thinned.md), w
 
 **Fix.** While orders are in debt, each field's fetch is timed by itself.
 
-**Test.** `test_of_two_tracks_that_are_sampled_together_only_the_one_with_a_dear_field_is_stopped`, in `tests/past/test_firm_orders.py`.
+**Test.** `test_of_two_tracks_that_are_sampled_together_only_the_one_with_an_expensive_field_is_stopped`, in `tests/past/test_firm_monitors.py`.
 
 **Cost.** None while they fit.

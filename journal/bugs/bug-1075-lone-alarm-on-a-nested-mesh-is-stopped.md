@@ -10,6 +10,6 @@ A model found it, testing the fix of [bug 757](bug-757-orders-are-thinned.md), w
 
 **Fix.** With `agree`, an order's meeting is charged no more than twice what some rank still waits there. The alarm now takes 0.4%.
 
-**Test.** `test_a_wait_that_only_moves_from_the_solvers_reduction_to_a_meeting_stops_nothing`, in `tests/past/test_firm_orders.py`.
+**Test.** `test_a_wait_that_only_moves_from_the_solvers_reduction_to_a_meeting_stops_nothing`, in `tests/past/test_firm_monitors.py`.
 
 **Cost.** By reading: a solver that works unevenly on both sides of `publish`, and has a barrier of its own just before `agree`, is charged too little.

@@ -10,6 +10,6 @@ A model found it, after the [stopping of dear orders](../firm-orders.md), which 
 
 **Fix.** It takes each stop from the ranks' list, which the gateways store. That has the last 64 forgotten orders. For older ones, only the series' gap shows the untested steps.
 
-**Test.** `test_a_stopped_alarm_is_still_called_stopped_once_it_is_forgotten_and_its_file_marks_the_gap`, in `tests/past/test_firm_orders.py`.
+**Test.** `test_a_stopped_alarm_is_still_called_stopped_once_it_is_forgotten_and_its_file_marks_the_gap`, in `tests/past/test_firm_monitors.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ A model found it, and release cdf9a99a has it too. Its `on_edit` refused one ran
 
 How often the run called it still depends on its batches: numbers that are written on trial, and put back, are announced again. The last call for each row is the same.
 
-**Test.** `test_a_replay_calls_on_edit_as_often_as_the_run`, in `tests/races/test_stock_writes.py`, failed before in all four cases. The finder's script passes.
+**Test.** `test_a_replay_calls_on_edit_as_often_as_the_run`, in `tests/races/test_builtin_writes.py`, failed before in all four cases. The finder's script passes.
 
 **Cost.** A repeat of such a write costs what the write did.

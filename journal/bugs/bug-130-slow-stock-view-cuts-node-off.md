@@ -14,7 +14,7 @@ of the batch's queries again by itself. In a thread the pause lets the loop run,
 That left one script failing: the node stayed in touch, but the slow query's whole cost was held against the savings while it ran, so probes were
 refused as overloaded. Such a cost becomes a loan anyway, so only a quarter of the savings is now held.
 
-**Tests.** `test_others_are_answered_while_a_stock_view_takes_long` in `tests/views/test_heavy.py`, with and without a false price, and the last of `tests/grant/test_spending.py`.
+**Tests.** `test_others_are_answered_while_a_builtin_view_takes_long` in `tests/views/test_heavy.py`, with and without a false price, and the last of `tests/grant/test_spending.py`.
 
 **Cost.** A query that is unexpectedly slow wastes 0.1 s. A derived field's function may run in several threads at once. Choosing a gather's
 patches by a polygon is still done on the loop.

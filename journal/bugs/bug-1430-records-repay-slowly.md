@@ -16,4 +16,4 @@ A model found it, reviewing the tests that had changed. The fix of [bug 942](bug
 
 Only the first passes the test, and it takes half as much again as the budget allows. The last records next to nothing for 40 s. So either the time is paid back or the 5% gives way, and the 5% stays.
 
-**Test.** One case of `test_records_that_are_too_dear_settle_at_what_the_budget_has_left`, in `tests/budget/test_orders_pace.py`, is expected to fail.
+**Test.** One case of `test_records_that_are_too_expensive_settle_at_what_the_budget_has_left`, in `tests/budget/test_monitors_pace.py`, is expected to fail.

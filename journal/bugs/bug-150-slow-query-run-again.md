@@ -17,6 +17,6 @@ the ranks now say what they are doing. Then the agent's news that the answering 
 was recalled at the last moment. So the gateway waits a second longer. A query that had been let in at the agents' price could
 also be sent to the ranks.
 
-**Test.** `tests/races/test_dear_queries.py`: one run in 60 s, where there had been five. The tester's case had one stall in 45 s.
+**Test.** `tests/races/test_expensive_queries.py`: one run in 60 s, where there had been five. The tester's case had one stall in 45 s.
 
 **Cost.** After a query of 3.5 s, costly queries are refused for about 80 s, as are its user's untimed ones.

@@ -13,7 +13,7 @@ flight as the savings would pay for at that, which for the ranks is mostly one. 
 agent with a spare core. Waiting for that is not counted as an overload. Prices are not saved: a restarted gateway learns each
 again in one step.
 
-**Test.** `tests/races/test_dear_queries.py`: no boundary answers two such queries, with or without restarts. In the tester's
+**Test.** `tests/races/test_expensive_queries.py`: no boundary answers two such queries, with or without restarts. In the tester's
 cases the longest step was 45 ms in the burst, and 75 ms with a restart every 5 s, which added 2.6 ± 0.3% outside the solver's own
 work.
 

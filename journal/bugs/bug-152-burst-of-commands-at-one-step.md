@@ -10,7 +10,7 @@ counted nowhere.
 **Fix.** Receipts carry each command's time, gateways price commands by kind, and each entry is stamped with its price.
 [Prices](../budget-prices.md) has the design.
 
-**Test.** `tests/races/test_dear_commands.py`, also with the burst sent to a frozen run. In the tester's case 17 commands applied
+**Test.** `tests/races/test_expensive_commands.py`, also with the burst sent to a frozen run. In the tester's case 17 commands applied
 at 17 steps, of which the longest took 88 ms, and the rest were refused at their timeout.
 
 **Cost.** Entries and receipts each gain a field. The first few commands of a kind apply one to a step.

@@ -22,7 +22,7 @@ told that it will run at that step, and a wrong simulation is worse than a slow 
 and takes far more than 10 ms, can still exceed the budget. So can actions for a model time if the time step shrinks. Their debt
 then stops other commands, and they can be cancelled.
 
-**Test.** `tests/races/test_dear_commands.py`. In the tester's case 24 of 600 were accepted, they added 2.6 ± 2.9% outside the
+**Test.** `tests/races/test_expensive_commands.py`. In the tester's case 24 of 600 were accepted, they added 2.6 ± 2.9% outside the
 solver's own work, and `cancel` took 0.02 s.
 
 **Cost.** Some dense series that used to run are rejected: more than about 20 at once of a handler that has not been timed, or

@@ -13,7 +13,7 @@ the savings hold. Later ones are charged in full, until a quarter of the budget 
 processes have the core is left out, from the kernel's `schedstat`. The price of a reduction is the less of two readings, since a
 pause inside one used to be multiplied.
 
-**Test.** `tests/races/test_dear_commands.py` has two pauses, and a handler that always waits. In the tester's case the next
+**Test.** `tests/races/test_expensive_commands.py` has two pauses, and a handler that always waits. In the tester's case the next
 command applied at the next step.
 
 **Cost.** A handler that waits for seconds, or computes on only some ranks, runs twice for nearly nothing. A third pause inside a

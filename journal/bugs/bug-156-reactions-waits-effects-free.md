@@ -12,7 +12,7 @@ ranks' times, and `applied` counted as no effect.
 `publish`. Steps that take less than usual there are set against those that take more, or the solver's own variation would add up.
 Ranks that drift may only be waiting for the slowest, so for them waits don't count.
 
-**Test.** `tests/races/test_dear_commands.py` holds six ways of costing to the budget. The tester's cases added 5.1 ± 0.7%, 6.9 ±
+**Test.** `tests/races/test_expensive_commands.py` holds six ways of costing to the budget. The tester's cases added 5.1 ± 0.7%, 6.9 ±
 0.8% and 5.8 ± 2.6% outside the solver's own work, while status said about 4%. Each spell was 5 or 6 s and began with full
 savings, which alone are 1 to 2 points.
 

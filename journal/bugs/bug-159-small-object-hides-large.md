@@ -10,6 +10,6 @@ Found by a model, testing the budget. Polling 20 gauges made 32 means over milli
 **Fix.** The key has the object, whether there is a condition, the kind of region and the request's size. A leap counts if another
 was recent. See [prices](../budget-prices.md).
 
-**Test.** `tests/races/test_dear_queries.py`. The tester's case added 4.3 ± 3.1%, and status said 4.2%.
+**Test.** `tests/races/test_expensive_queries.py`. The tester's case added 4.3 ± 3.1%, and status said 4.2%.
 
 **Cost.** There are more kinds to time at first.

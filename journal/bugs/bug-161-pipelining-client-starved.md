@@ -9,7 +9,7 @@ got over 200.
 
 **Fix.** It need not, if it has nothing open and has had fewer commands than a waiting modest caller, or none for a second.
 
-**Test.** `tests/races/test_dear_commands.py`: it gets about as many as each of the others. The tester's five were acked in 4.4 s.
+**Test.** `tests/races/test_expensive_commands.py`: it gets about as many as each of the others. The tester's five were acked in 4.4 s.
 
 **A second cause.** In `abacus-timers --seed 4`, 11,092 of a WebSocket client's 11,125 commands were never settled. It repeats each command by
 itself, so they arrive out of order, and one that the log turned back had used up its caller's turn. Commands now wait in the order of their

@@ -60,4 +60,4 @@ In the controller's model, batches of 0.26 s come 7.5 s apart at most, even afte
 **What can't be mended.** A frozen or dead run acks commands before their handler has been timed. If they prove slow, one that was acked behind them must wait: the log has one order, each must apply, and 3 s of handlers take 75 s of the budget.
 Acking only a few untimed commands during a fault would bound that, but would refuse the ordinary burst of cheap ones.
 
-**Tests.** `tests/races/test_dear_commands.py` has both, the last as an expected failure. The pace is in `tests/budget/test_controller.py`.
+**Tests.** `tests/races/test_expensive_commands.py` has both, the last as an expected failure. The pace is in `tests/budget/test_controller.py`.

@@ -11,7 +11,7 @@ and the usual was a mean of a few steps.
 **Fix.** A rank remembers its last long spell there without a command, and how far apart those come. One after a command is not
 charged if it is due and about as long.
 
-**Test.** `tests/races/test_dear_commands.py`.
+**Test.** `tests/races/test_expensive_commands.py`.
 
 **Cost.** An effect as long as the solver's output can go free once between two outputs. A first output that falls on a command is
 taken for a pause.

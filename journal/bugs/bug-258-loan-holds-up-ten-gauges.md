@@ -9,4 +9,4 @@ Found by a model, trying to break the budget's fixes. The first query of them wa
 **Fix.** The fear is now 0.1 µs a point, by the count in the last frame. That user's untimed own views and large reductions on a
 mesh still wait, unless the agent has a spare core.
 
-**Test.** `tests/races/test_dear_queries.py`.
+**Test.** `tests/races/test_expensive_queries.py`.

@@ -8,6 +8,6 @@ Found by a model, trying to break the budget's fixes. It waited 30 s, and the ac
 
 **Fix.** They hold nothing back that has a cancellation behind it.
 
-**Test.** `tests/races/test_dear_commands.py`.
+**Test.** `tests/races/test_expensive_commands.py`.
 
 **Cost.** Those entries then run, one to a step, beyond the budget.

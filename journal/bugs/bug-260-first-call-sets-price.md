@@ -9,4 +9,4 @@ rejected.
 
 **Fix.** A second time that is less replaces the first. The manual says to send such a command twice.
 
-**Test.** `tests/races/test_dear_commands.py`.
+**Test.** `tests/races/test_expensive_commands.py`.

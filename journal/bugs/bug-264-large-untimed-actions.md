@@ -10,7 +10,7 @@ to 150%.
 **Fix.** An action's guess is capped only at 1 s, and is divided by a quarter of the ranks. With only that the tester's case still
 added 16%, so a polygon's edges now count four times as much.
 
-**Test.** `tests/races/test_dear_commands.py`.
+**Test.** `tests/races/test_expensive_commands.py`.
 
 **Cost.** The guess takes all cells to be at the finest level, so on a deep mesh a dense series is rejected until one such write
 has been timed.

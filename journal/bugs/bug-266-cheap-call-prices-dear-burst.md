@@ -16,7 +16,7 @@ commands are overdrawn, as untimed ones did, unless a `cancel` is behind them.
 
 We first made only the handlers wait that had ended a batch. But once the balance is spent they apply one to a step, so no batch is ended and none would be marked.
 
-**Tests.** `tests/races/test_dear_commands.py`, and `test_a_burst_is_spread_after_its_handler_has_grown_dear` in `tests/races/test_beyond_the_budget.py`. There, 20 calls of 0.1 s
+**Tests.** `tests/races/test_expensive_commands.py`, and `test_a_burst_is_spread_after_its_handler_has_grown_expensive` in `tests/races/test_beyond_the_budget.py`. There, 20 calls of 0.1 s
 had applied at one step. Now they go one to a step, and ten ran before the accounts showed the debt.
 
 **Cost.** Those reductions, in batches of several handlers. Up to four dear calls may follow cheap ones at one boundary. An acked handler may wait for a debt.

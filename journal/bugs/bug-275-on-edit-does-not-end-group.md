@@ -8,6 +8,6 @@ A model suspected it while reading the fixes, and another reproduced it. The gro
 
 **Fix.** The check before a group also says whether any rank's object has an `on_edit`. The ranks compare after each write to such an object.
 
-**Test.** `test_a_group_of_stock_writes_ends_on_all_ranks_at_an_on_edit_that_raises_on_one`, in `tests/races/test_agreement.py`, failed before.
+**Test.** `test_a_group_of_builtin_writes_ends_on_all_ranks_at_an_on_edit_that_raises_on_one`, in `tests/races/test_agreement.py`, failed before.
 
 **Cost.** One more reduction for each such write in a group, but for the last.

@@ -8,6 +8,6 @@ A model noticed it by reading, and another reproduced it. Of 300 schedules for c
 
 **Fix.** Until they do, a batch ends at any schedule that takes all waiting actions beyond 5 s of income. The rest are judged a step or two later. 45 or fewer are now kept.
 
-**Test.** `test_schedules_that_apply_as_a_run_resumes_are_held_to_the_budget_too`, in `tests/races/test_dear_commands.py`, failed without the fix.
+**Test.** `test_schedules_that_apply_as_a_run_resumes_are_held_to_the_budget_too`, in `tests/races/test_expensive_commands.py`, failed without the fix.
 
 **Cost.** In so large a series, a schedule for one of the attempt's first steps may be rejected as too late.

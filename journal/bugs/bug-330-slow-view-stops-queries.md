@@ -17,7 +17,7 @@ It also judged a view by the agent's usual price, which on shared cores can be a
 
 On real processes, five users each called a view that had been timed as cheap and now took 0.3 s, 2 s apart. Before, a probe waited 54 s. Now the longest of 152 took 0.03 s; three views were served, and two refused after their 8 s.
 
-**Tests.** `test_views_that_turn_slow_stop_no_small_query_and_are_held_to_the_budget`, in `tests/races/test_dear_queries.py`, failed before. Two in `tests/grant/test_grant.py` cover the grant and the gateway.
+**Tests.** `test_views_that_turn_slow_stop_no_small_query_and_are_held_to_the_budget`, in `tests/races/test_expensive_queries.py`, failed before. Two in `tests/grant/test_grant.py` cover the grant and the gateway.
 
 **Cost.** While views are held back, cheap ones of the simulation's own wait too. Each gateway counts its three by itself, and afresh after a restart.
 

@@ -8,6 +8,6 @@ Found by a model, in the fault trials. In `resumes-lone --seed 519918`, 163 acke
 
 **Fix.** Clients with no command open have a second allowance of the same size, so each can log one. It is counted by cost, since over HTTP every command may come on a new connection.
 
-**Test.** `test_a_loop_that_fills_a_dead_runs_allowance_leaves_others_a_command_each`, in `tests/races/test_dear_commands.py`. It failed before. The trial is unchanged.
+**Test.** `test_a_loop_that_fills_a_dead_runs_allowance_leaves_others_a_command_each`, in `tests/races/test_expensive_commands.py`. It failed before. The trial is unchanged.
 
 **Cost.** A resumed run may have 10 s of income to pay off, where it had 5.

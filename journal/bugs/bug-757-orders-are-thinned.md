@@ -10,6 +10,6 @@ The project's own records listed it at release cdf9a99a.
 
 **Fix.** [They are never thinned](../firm-orders.md). Records, frames and requests yield, and what still doesn't fit is stopped at a named step.
 
-**Test.** `tests/past/test_firm_orders.py`, and the harder days of `tests/past/test_days.py`.
+**Test.** `tests/past/test_firm_monitors.py`, and the harder days of `tests/past/test_days.py`.
 
 **Cost.** An alarm or track that can't fit must be ordered anew, and those that only just fit leave requests a twentieth of the budget.

@@ -11,4 +11,4 @@ The test took one reading, and had passed by chance. It came to read 5.63%.
 
 **Fix.** Such a track is now [stopped](../firm-orders.md). Records go by their cost over several seconds, and pay their credit back.
 
-**Test.** `test_a_dear_track_keeps_every_reading_near_the_budget`, in `tests/simulator/test_tracks.py`.
+**Test.** `test_an_expensive_track_keeps_every_reading_near_the_budget`, in `tests/simulator/test_tracks.py`.

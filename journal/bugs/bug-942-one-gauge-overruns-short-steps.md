@@ -21,7 +21,7 @@ With the first alone, the script read 4.7, 5.2, 5.0 and 5.1%, against 4.8, 5.5, 
 **What failed.** A credit of 1 s in place of 4 read 4.7 to 4.8% on an idle machine. But records would then lose steps to a swell a quarter as long, at any step time.
 The first form of the new rule took steps from a cheap record while a dear track was waiting to be stopped. A test of [firm orders](../firm-orders.md) showed that, and their excess now doesn't count.
 
-**Tests.** `test_short_steps_fit_the_budget` and the next, in `tests/simulator/test_overruns.py`, and the records' cases in `tests/budget/test_orders_pace.py`.
+**Tests.** `test_short_steps_fit_the_budget` and the next, in `tests/simulator/test_overruns.py`, and the records' cases in `tests/budget/test_monitors_pace.py`.
 
 **What is left.** A record that is too dear still passes the budget for its first 4 s, and then [pays that back](bug-1430-records-repay-slowly.md). Until then nothing tells it from a swell.
 `test_a_gauge_fits_the_budget_of_short_steps_from_the_start` is expected to fail.

@@ -204,8 +204,8 @@ class Votes:
     """The base of `rank.voter.Voter`, which describes the attributes and has the methods that this calls."""
 
     published: int
-    standing: float
-    standing_least: float
+    persistent: float
+    persistent_least: float
     stirred: bool
     cramped: bool
     eventful: bool
@@ -292,7 +292,7 @@ def survey_cells(connectivity: Any, coordset: Any, chosen: Any, domain: Any, til
 def weigh_cells(connectivity: Any, coordset: Any, chosen: Any, on_vertices: bool, weights: Any, /) -> int: ...
 
 class Rounds:
-    """The base of `agent.courier.Courier`, which sets its attributes."""
+    """The base of `agent.fast_path.FastPath`, which sets its attributes."""
 
     def __getattr__(self, name: str) -> Any: ...
     def __setattr__(self, name: str, value: Any) -> None: ...

@@ -113,7 +113,7 @@ class Steered:
         self._shown_patches = self._shown_gauges = 0  # the revisions that Livesteer has been given
         self._refinements: list[tuple[Region, int, int | None]] = []
         self._has_refined = False  # at this boundary, so dt must be found again
-        self._is_commanded = False  # True while any edit of a field is a stock command's.
+        self._is_commanded = False  # True while any edit of a field is a built-in command's.
         self._old_bed: tuple[np.ndarray, np.ndarray] | None = None  # the rows that one is writing, and their values
 
     def declare(self, model: Model) -> None:
@@ -292,7 +292,7 @@ class Steered:
             self._show()
 
     def _read_back(self) -> None:
-        """Stock commands may have put new values in place of the model's."""
+        """Built-in commands may have put new values in place of the model's."""
         self._model.breach = {name: self._breach[name] for name in _BREACH}
         if self._turns:
             self._model.timetable = Timetable(*(self._turns[name] for name in Timetable._fields))

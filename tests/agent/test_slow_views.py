@@ -68,7 +68,7 @@ def test_a_repeated_slow_view_is_refused_though_it_raises(start_cluster, tmp_pat
                     run["water"].query("fit", fails=fails, guess=guess, timeout=3)
 
 
-# One call of a slow view keeps nobody else from their answers, and a view that is held keeps no stock query back.
+# One call of a slow view keeps nobody else from their answers, and a view that is held keeps no built-in query back.
 
 
 @pytest.fixture
@@ -108,7 +108,7 @@ def test_a_cheap_view_is_served_during_and_after_one_slow_call(start):
         assert bob["water"].query("count", timeout=5).complete
 
 
-def test_stock_queries_pass_a_held_view_on_their_connection(start):
+def test_builtin_queries_pass_a_held_view_on_their_connection(start):
     def poll(until):
         while time.monotonic() < until:
             with suppress(Overloaded):

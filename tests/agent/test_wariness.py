@@ -12,11 +12,11 @@ HAD = {".": (5, 8), "l": (5, 6), "N": (1, 0)}  # all of a boundary's batches, al
     ("boundaries", "is_wary"),
     [("N", True), ("....N", False), ("....N.N", True), ("ll.ll.l.ll", False), ("....lN", False), ("....llll", True)],
 )
-@pytest.mark.parametrize("by_courier", [False, True])
-def test_which_misses_make_a_node_wary(boundaries, is_wary, by_courier):
+@pytest.mark.parametrize("by_fast_path", [False, True])
+def test_which_misses_make_a_node_wary(boundaries, is_wary, by_fast_path):
     wariness, usual, found = Wariness(), 0, []
     for had in boundaries:
-        if by_courier and had == ".":
+        if by_fast_path and had == ".":
             usual += 1
         else:
             found.append(wariness.hear([tree.Answers(0, 1, tree.BOUNDARY, (5, 8), HAD[had], b"")], usual))

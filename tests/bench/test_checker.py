@@ -14,7 +14,7 @@ from bench.answers import Extreme, Patches, compact
 from bench.check import check
 from bench.peers.marsh import Marsh, repeat_commands
 from bench.record import Asked, Header, Logged, Ordered, Record
-from bench.workload import Grid, Lattice, Load, Order, Question
+from bench.workload import Action, Grid, Lattice, Load, Question
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field
@@ -84,7 +84,7 @@ class Run:
         for name, value in COMMANDS.get(step, ()):
             index, args = len(record.logged) + 1, {"field": "inflow", "value": value, "region": list(box)}
             record.logged.append(Logged(index, "water", name, args, step, "applied"))
-            record.ordered.append(Ordered(0, index, Order(name, box, value), 0, 0, step, "applied", "", index, step))
+            record.ordered.append(Ordered(0, index, Action(name, box, value), 0, 0, step, "applied", "", index, step))
             due.append((name, args))
         cheats = {"a command applied twice": due + due[-1:], "two commands swapped": due[::-1]}
         for name, args in cheats.get(self.fault, due):

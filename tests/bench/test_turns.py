@@ -19,7 +19,7 @@ from bench.workload import Grid, Load, Question
 
 
 def logged(added, left_over=0.0, noise=0.0, seed=0):
-    """Regrids are dear, and the machine's speed drifts. Of what a steered step costs, a share falls in the next."""
+    """Regrids are slow, and the machine's speed drifts. Of what a steered step costs, a share falls in the next."""
     random, steered = np.random.default_rng(seed), np.array([True, *Plan(seed, 1200, 4).order()])
     step = np.arange(len(steered))
     took_s = 0.09 * (1 + 0.4 * (step % 4 == 0)) * (1 + 0.1 * np.sin(step / 200)) * random.normal(1, noise, len(step))

@@ -10,7 +10,7 @@ from bench.answers import MODULUS, digest, patch_boxes, patch_keys
 from bench.overhead import interval
 from bench.record import Asked, Header, Planned, Record, Writer, read_record
 from bench.waits import Steps, Waits
-from bench.workload import Grid, Load, Order, Question, Schedule
+from bench.workload import Action, Grid, Load, Question, Schedule
 
 GRID = Grid((0.0, 0.0, 12000.0, 8000.0), (384, 256))
 PROBE = Question("probe", "level", (1.0, 1.0, 2.0, 2.0))
@@ -22,7 +22,7 @@ def test_the_standard_load_has_its_rate_its_mix_and_its_bursts():
     requests = [what for timed in by_client for _, what in timed]
     questions = [what for what in requests if isinstance(what, Question)]
     assert len(questions) == 8000
-    assert sum(isinstance(what, Order) for what in requests) == 80
+    assert sum(isinstance(what, Action) for what in requests) == 80
     assert Counter(question.kind for question in questions).keys() == {"window", "line", "max", "layout", "probe"}
     assert sum(question.whole for question in questions) == pytest.approx(800, rel=0.15)
     assert len({question.box for question in questions}) == 8000

@@ -285,7 +285,7 @@ def _lanes(run: Run, periods: int, by_agents: float, by_ranks: float, frame_s: f
 
 
 @pytest.mark.parametrize(("by_agents", "by_ranks", "frame_s"), [(0.08, 0.03, 5e-4), (0.08, 0.002, 5e-4), (0, 0, 4e-3)])
-def test_frames_that_prove_too_dear_are_tried_ever_more_rarely(by_agents, by_ranks, frame_s):
+def test_frames_that_prove_too_expensive_are_tried_ever_more_rarely(by_agents, by_ranks, frame_s):
     lanes = _lanes(Run(), 2400, by_agents, by_ranks, frame_s)
     assert not lanes[8] and sum(lanes) < 0.02 * len(lanes) and sum(lanes[1200:]) <= 8
 
@@ -305,13 +305,13 @@ def test_ballots_are_skipped_where_they_would_take_over_their_share(step_s, skip
 
 
 @pytest.mark.parametrize(("fetch_s", "answer_steps"), [(0.001, 1), (0.0055, 3), (0.06, 20), (10.0, 2841)])
-def test_a_dear_fetch_is_shared_by_the_queries_of_several_steps(fetch_s, answer_steps):
+def test_an_expensive_fetch_is_shared_by_the_queries_of_several_steps(fetch_s, answer_steps):
     run = Run()
     run.run(10, 0.001, fetch_s=fetch_s)
     assert run.rhythm.answer_steps == answer_steps
 
 
-@unmet("journal/audits.md: auditing a million triangles at each look is too dear for that")
+@unmet("journal/audits.md: auditing a million triangles at each look is too expensive for that")
 def test_a_look_of_58_ms_still_leaves_an_answer_each_second():
     run = Run()
     run.run(10, 0.001, fetch_s=0.058)
@@ -331,7 +331,7 @@ def test_a_copy_is_made_at_once_on_request_and_the_next_when_that_is_paid_for():
     assert copies[0] == 1 and 3 < len(copies) < 1 + BUDGET * 100 * PERIOD_S / 0.4
 
 
-def test_a_backlog_of_dear_commands_is_slowed_until_each_batch_is_paid_for():
+def test_a_backlog_of_expensive_commands_is_slowed_until_each_batch_is_paid_for():
     run, gaps = Run(), []
     for _ in range(8):
         run.period(0.0, commands=0.1)

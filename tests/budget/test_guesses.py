@@ -13,7 +13,7 @@ def guess_s(side: int, region: list[float] | None) -> float:
         fields = {"rain": livesteer.Field("mm")}
         spec = steering.mesh("land", domain=(0, 0, 1, 1), cells=(1000 * side,) * 2, fields=fields).spec
         steering.delete("land")
-    command = Command(spec.key, "add", {"field": "rain", "value": 1.0, "region": region}, stock=True)
+    command = Command(spec.key, "add", {"field": "rain", "value": 1.0, "region": region}, builtin=True)
     return guess(command, {"land": spec}, side * side).cost_s
 
 

@@ -27,7 +27,7 @@ Start = Callable[..., LocalCluster]
 
 
 def start(start_cluster: Start, folder: Path, case: str = "plain") -> LocalCluster:
-    program = SOLVERS / "dear_handlers.py"
+    program = SOLVERS / "expensive_handlers.py"
     return start_cluster(nodes=2, ranks=2, mpi=True, budget=0.05, command=[sys.executable, program, case])
 
 
@@ -125,7 +125,7 @@ def test_large_scheduled_writes_are_rejected_or_fit(start_cluster: Start, tmp_pa
         assert added(run, first - 10, 600) < 0.1
 
 
-def test_a_burst_of_dear_calls_is_spread_after_a_cheap_one(start_cluster: Start, tmp_path: Path) -> None:
+def test_a_burst_of_expensive_calls_is_spread_after_a_cheap_one(start_cluster: Start, tmp_path: Path) -> None:
     """Each takes 0.1 s, which is over twice the savings."""
     cluster = start_timed(start_cluster, tmp_path, 2, 4)
 

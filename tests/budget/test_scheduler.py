@@ -56,24 +56,24 @@ def test_greedy_users_get_equal_work_and_a_modest_one_never_waits(seed):
     assert 0.9 * 60 * RATE < work.total() < (60 + 3) * RATE
 
 
-def test_a_dear_request_holds_back_only_its_users_next_dear_one_until_it_is_paid_for():
+def test_an_expensive_request_holds_back_only_its_users_next_expensive_one_until_it_is_paid_for():
     scheduler = Scheduler(3.0, 5.0)
     scheduler.earn(0.0, 0.05)
     assert ask(scheduler, "ann", 1.0) and not ask(scheduler, "ann", 1.0)
     assert ask(scheduler, "ann", 1e-3) and scheduler.held_back() == {"ann": pytest.approx(1 / RATE - 5)}
     scheduler.earn(5.0, 0.1)  # twice the budget
-    assert scheduler.dear_wait_s("ann") == pytest.approx(1 / RATE / 2 - 10, abs=0.1)
+    assert scheduler.expensive_wait_s("ann") == pytest.approx(1 / RATE / 2 - 10, abs=0.1)
     assert ask(scheduler, "bo", 0.03)
     scheduler.earn(4.0, 0.1)
     assert ask(scheduler, "ann", 1.0)
 
 
-def test_many_users_dear_requests_are_bounded_together():
+def test_many_users_expensive_requests_are_bounded_together():
     scheduler = Scheduler(3.0, 5.0)
     assert sum([ask(scheduler, f"user{it}", 1.0) for it in range(40)]) == 4
 
 
-@pytest.mark.parametrize(("tier", "cost_s"), [(Tier.PATIENT, 1e-3), (Tier.PROMPT, 0.03)], ids=["patient", "dear"])
+@pytest.mark.parametrize(("tier", "cost_s"), [(Tier.PATIENT, 1e-3), (Tier.PROMPT, 0.03)], ids=["patient", "expensive"])
 def test_other_work_gets_what_prompt_work_leaves_and_at_least_a_sixth(tier, cost_s):
     for prompt_share, expected in [(0.0, 1.0), (0.5, 0.5), (2.0, 1 / 6)]:
         scheduler, work_s = Scheduler(3.0, 5.0), 0.0
@@ -94,7 +94,7 @@ def test_an_opaque_kind_goes_one_at_a_time_until_it_is_timed_and_a_late_cost_is_
     scheduler.done(jobs[0])
     scheduler.done(jobs[0], 2.0)
     scheduler.weigh(jobs[1], RATE, RATE)
-    assert jobs[1].tier is Tier.DEAR and scheduler.wait_s(jobs[1]) == pytest.approx(2 / RATE - 5, abs=0.01)
+    assert jobs[1].tier is Tier.EXPENSIVE and scheduler.wait_s(jobs[1]) == pytest.approx(2 / RATE - 5, abs=0.01)
 
 
 @pytest.mark.parametrize(
@@ -161,7 +161,7 @@ def test_a_busy_users_window_shrinks_only_while_others_ask(company):
     assert in_flight == pytest.approx(2 if company else 30, abs=1) and window.shares.room("bo") > 0.9
 
 
-def test_a_kind_whose_first_call_was_dear_gets_one_more_whatever_the_debt():
+def test_a_kind_whose_first_call_was_expensive_gets_one_more_whatever_the_debt():
     scheduler, let_in = Scheduler(3.0, 5.0), []
     for cost_s in (2.0, None, None):  # The second is given up, and so teaches nothing.
         scheduler.weigh(job := Job("ann", 0, "fit", 1e-4, warm_up_s=5.0), RATE, RATE)
@@ -171,7 +171,7 @@ def test_a_kind_whose_first_call_was_dear_gets_one_more_whatever_the_debt():
     assert let_in == [True, True, False]
 
 
-def test_a_burst_that_proves_ten_times_dearer_holds_up_its_users_cheap_requests_only_briefly():
+def test_a_burst_that_proves_ten_times_costlier_holds_up_its_users_cheap_requests_only_briefly():
     scheduler, jobs = Scheduler(5.0, 10.0), [Job("ann", "first", "set", 0.001) for _ in range(81)]
     for job in jobs:
         scheduler.weigh(job, 0.05, 0.05)
@@ -179,4 +179,4 @@ def test_a_burst_that_proves_ten_times_dearer_holds_up_its_users_cheap_requests_
         scheduler.admit(job)
     for job in jobs[1:]:
         scheduler.done(job, 0.01, whole=True)
-    assert 0 < scheduler.wait_s(jobs[0]) < 1.2 and scheduler.dear_wait_s("ann") > 3
+    assert 0 < scheduler.wait_s(jobs[0]) < 1.2 and scheduler.expensive_wait_s("ann") > 3

@@ -28,7 +28,7 @@ def sent(values, *more, kind="mesh", domain=(0, 10, 4, 16), crs="", mesh=None, *
         "m", kind, domain=domain, fields={"f": Field("mm/h", writable=True)}, regions={"west": [0, 10, 2, 16]}, crs=crs
     )
     spec = replace(spec, **mesh or {})
-    target.spec = replace(spec, commands={name: it[0] for name, it in commands.stock_commands(spec).items()})
+    target.spec = replace(spec, commands={name: it[0] for name, it in commands.builtin_commands(spec).items()})
     return commands.prepare(
         target.spec, "scatter", arguments.for_command(target, "scatter", ("f", values, *more), named)
     )[0]

@@ -170,7 +170,7 @@ def test_every_row_is_read_rightly_and_a_lacking_cell_is_refused(eighths, order,
     ],
 )
 def test_a_stated_unit_must_be_known_to_be_the_runs(declared, stated, complaint):
-    params, commands = {"inflow": Param(0.0, declared[1], type="float")}, {"set": CommandSpec({}, stock=True)}
+    params, commands = {"inflow": Param(0.0, declared[1], type="float")}, {"set": CommandSpec({}, builtin=True)}
     spec = ObjectSpec("breach", "parameters", params=params, commands=commands, time_unit=declared[0])
     with pytest.raises(BadRequest, match=complaint) if complaint else contextlib.nullcontext():
         forcing.check_units([], spec, "inflow", *stated)

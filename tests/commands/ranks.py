@@ -51,7 +51,7 @@ class Ranks:
         spec, declared = self.spec, self.spec.commands[name]
         args, effects = commands.prepare(spec, name, carried(args))
         surveyed = reach.needs_survey(spec, name, args)
-        return Command(spec.key, name, args, effects=effects, stock=declared.stock, surveyed=surveyed)
+        return Command(spec.key, name, args, effects=effects, builtin=declared.builtin, surveyed=surveyed)
 
     def run(self, name, **args):
         return self.apply(self.command(name, **args))

@@ -1,4 +1,4 @@
-"""Takes a stock command from a client's arguments to its staged write on each rank."""
+"""Takes a built-in command from a client's arguments to its staged write on each rank."""
 
 import numpy as np
 

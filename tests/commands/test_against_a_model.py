@@ -1,4 +1,4 @@
-"""Random stock commands on random meshes do just what a plain NumPy model does, on real ranks.
+"""Random built-in commands on random meshes do just what a plain NumPy model does, on real ranks.
 
 The meshes are nested, staggered, masked, holed, aliased or behind setters, and the regions thin, ragged or vast. An
 outcome is `applied` only if all of the write arrived, a gather goes back with no value invented, and no rank raises.

@@ -16,7 +16,7 @@ from tests.views.cells.test_views import drawn, outlines
 
 def scatter(run, field="depth", **args):
     """Into a field of -1. Returns each cell's new value, and the shortfall."""
-    spec = replace(run.spec, commands={name: it for name, (it, _) in commands.stock_commands(run.spec).items()})
+    spec = replace(run.spec, commands={name: it for name, (it, _) in commands.builtin_commands(run.spec).items()})
     wire, _ = commands.prepare(spec, "scatter", {"field": field, **args})
     found, shortfalls = {}, []
     for part in [it for it in run.parts if len(it.topology.connectivity)]:

@@ -1,4 +1,4 @@
-"""No stock command ends the job, or takes memory beyond its cells."""
+"""No built-in command ends the job, or takes memory beyond its cells."""
 
 import tracemalloc
 

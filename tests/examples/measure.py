@@ -3,7 +3,7 @@
     python -m tests.examples.measure anuga|drifting|drifting-own RANKS ROUNDS [OPTIONS OF THE SIMULATION]
 
 Bare and steered runs alternate. One client sends 50 queries and 5 commands a second to each steered run. The
-commands are stock ones, or with drifting-own the simulation's own.
+commands are built-in ones, or with drifting-own the simulation's own.
 """
 
 import itertools

@@ -39,14 +39,14 @@ def update(scene, level, **options):
         lambda scene, level: scene.water.edit("level", [2]),
         lambda scene, level: scene.water.handlers[scene.water.command(lambda target: None).__name__].apply(scene.water),
     ],
-    ids=["all", "view", "stock command", "own command"],
+    ids=["all", "view", "built-in command", "own command"],
 )
 def test_a_frame_reads_the_solvers_own_array_until_it_is_about_to_be_written(tmp_path, write):
     scene, level = shared_scene(tmp_path, ghosts=1, cells=160)
     for _ in range(12):
         frame = update(scene, level)
         level[:, 0] = level[:, :, -1] = np.nan  # ghosts
-        assert frame.fleeting and np.isnan(field(frame, "level")[:, 0]).all() and frame.intact()
+        assert frame.in_place and np.isnan(field(frame, "level")[:, 0]).all() and frame.intact()
         write(scene, level)
         assert not frame.intact() and scene.water["level"] is level
         with pytest.raises(FrameLost):
@@ -69,7 +69,7 @@ def test_with_two_arrays_a_frame_lasts_through_the_next_step(tmp_path):
 def test_the_last_copied_frame_outlasts_those_that_are_read_in_place(tmp_path):
     scene, level = shared_scene(tmp_path, cells=160)
     for _ in range(4):
-        assert not update(scene, level, lasting=True).fleeting
+        assert not update(scene, level, lasting=True).in_place
         lasting = scene.serial
         for _ in range(3 * control.FRAME_RING):
             scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + 160)
@@ -91,7 +91,7 @@ def test_a_write_with_no_call_before_it_gives_no_answer_and_ends_reading_in_plac
         scene.publisher.writing(())
     frame = scene.publish()
     level[...] = 9
-    assert field(frame, "level")[:, 0, 0].tolist() == [1, 1, 1, 2, 2, 2] and frame.intact() and not frame.fleeting
+    assert field(frame, "level")[:, 0, 0].tolist() == [1, 1, 1, 2, 2, 2] and frame.intact() and not frame.in_place
     assert "no call of steering.writing" in scene.frames.problem()
     assert scene.publisher.estimate_s(scene.objects) > cheap_s
 

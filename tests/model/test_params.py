@@ -11,7 +11,7 @@ from livesteer.model.spec import ObjectSpec, Param
 
 DECLARED = {"label": Param("base", max_bytes=6), "rates": Param(type="array", max_items=4)}
 JOB = ObjectSpec("job", "parameters", params=DECLARED)
-JOB = replace(JOB, commands={name: command for name, (command, _) in commands.stock_commands(JOB).items()})
+JOB = replace(JOB, commands={name: command for name, (command, _) in commands.builtin_commands(JOB).items()})
 
 
 def test_values_that_just_fit_are_taken():

@@ -154,7 +154,7 @@ def test_a_load_just_over_the_income_is_trimmed_with_short_waits(lane):
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_a_runaway_that_begins_with_dear_queries_leaves_the_others_no_debt_to_wait_for(lane):
+def test_a_runaway_that_begins_with_expensive_queries_leaves_the_others_no_debt_to_wait_for(lane):
     model, light, runaway = Model(lane), callers(39), callers(1)
     modest = (light, CHEAP_RATE / 2, CHEAP_S)
     model.run(3, modest)
@@ -178,12 +178,12 @@ def test_one_callers_burst_beyond_the_credit_is_delayed_and_holds_nobody_up(lane
 
 @pytest.mark.parametrize("lane", PAID)
 @whoever_asks
-def test_dear_queries_get_a_share_beside_an_overload_of_cheap_ones(lane, user):
-    model, cheap, dear = Model(lane), callers(200), callers(200, user)
-    loads = (cheap, 1000, 1e-4), (dear, 1000, 1e-3)
+def test_expensive_queries_get_a_share_beside_an_overload_of_cheap_ones(lane, user):
+    model, cheap, expensive = Model(lane), callers(200), callers(200, user)
+    loads = (cheap, 1000, 1e-4), (expensive, 1000, 1e-3)
     model.run(3, *loads)
     model.run(10, *loads)
-    assert 0.15 < len(of(model.waits, dear)) * 1e-3 / (10 * SHARE) < 0.75
+    assert 0.15 < len(of(model.waits, expensive)) * 1e-3 / (10 * SHARE) < 0.75
 
 
 @pytest.mark.parametrize("lane", PAID)
@@ -249,7 +249,7 @@ def test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer(la
 
 @pytest.mark.parametrize("lane", PAID)
 @pytest.mark.parametrize("user", ["bo", "user"])
-def test_a_large_crowd_that_presses_with_cheap_queries_does_not_hold_up_a_newcomers_dearer_one(lane, user):
+def test_a_large_crowd_that_presses_with_cheap_queries_does_not_hold_up_a_newcomers_costlier_one(lane, user):
     model, (newcomer,), crowd = Model(lane), callers(1, user), callers(100)
     load = (crowd, 5 * CHEAP_RATE, CHEAP_S)
     model.run(10, load)
@@ -464,7 +464,7 @@ def test_a_costly_query_gets_its_turn_in_a_lasting_overload(lane, user):
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_a_dearer_query_gets_its_turn_among_connections_that_have_had_nothing(lane):
+def test_a_costlier_query_gets_its_turn_among_connections_that_have_had_nothing(lane):
     """As over HTTP, with a connection for each query."""
     model, (asker,), served = Model(lane), callers(1), 0
     for _ in range(80):
@@ -535,7 +535,7 @@ def test_a_query_that_is_refused_for_its_users_debt_does_not_stop_a_heavy_caller
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_a_client_of_cheap_queries_is_not_refused_for_its_own_users_crowd_of_dear_ones(lane):
+def test_a_client_of_cheap_queries_is_not_refused_for_its_own_users_crowd_of_expensive_ones(lane):
     """It is served more often than any of them, and yet has far less work done."""
     model, (modest, *crowd) = Model(lane), callers(41)
     loads = ([modest], 2, CHEAP_S), (crowd, 100, SHARE / 2)
@@ -545,7 +545,7 @@ def test_a_client_of_cheap_queries_is_not_refused_for_its_own_users_crowd_of_dea
 
 
 @unmet("bug 1034: a query waits for the one that an agent is working on")
-def test_anothers_dear_queries_lengthen_no_wait():
+def test_anothers_expensive_queries_lengthen_no_wait():
     model, modest = Model(), callers(1, "bo")
     model.trip_s, load = 0.002, (modest, 50, CHEAP_S)
     model.run(2, load)

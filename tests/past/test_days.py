@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 import pytest
 
-from livesteer.budget.orders import OrdersPace
+from livesteer.budget.monitors import MonitorsPace
 from tests.past import ponds
 from tests.past.ponds import DEPTH, POND, SHUT, branch, pour, reach, resume
 from tests.past.test_keeping import collect
@@ -65,7 +65,7 @@ class Day:
 
         self.has_been_short = True
         self._between_periods()
-        with patch.object(OrdersPace, "settle", settle):
+        with patch.object(MonitorsPace, "settle", settle):
             self.world.run(2)
             self._between_periods()
 

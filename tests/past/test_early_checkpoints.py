@@ -10,7 +10,7 @@ import pytest
 from msgspec import structs
 
 from livesteer.model.entries import Progress
-from livesteer.rank.orders import early_checkpoints
+from livesteer.rank.monitors import early_checkpoints
 from livesteer.tracks import shares
 from livesteer.wire import codec
 from tests.past.ponds import DEPTH, POND, Pond, reach, resume

@@ -1,4 +1,4 @@
-"""Records, tracks and lists of orders, at a resume or at the run's end."""
+"""Records, tracks and lists of monitors, at a resume or at the run's end."""
 
 from __future__ import annotations
 

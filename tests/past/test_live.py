@@ -101,7 +101,7 @@ VIEWS = [
 ]
 
 
-def test_every_stock_view_is_recorded_as_a_query_gives_it(tmp_path):
+def test_every_builtin_view_is_recorded_as_a_query_gives_it(tmp_path):
     with LocalCluster(tmp_path / "run", **MARSH) as cluster, cluster.connect(timeout=60) as run:
         wait_until(lambda: run.status().step_s)
         for number, question in enumerate(VIEWS):

@@ -8,7 +8,7 @@ from unittest.mock import patch
 import pytest
 
 import livesteer
-from livesteer.gateway.past.bearings import Bearings
+from livesteer.gateway.past.run_position import RunPosition
 from tests.past.ponds import DEPTH, POND, leave_only_gateways
 from tests.past.test_records import do, read, start
 from tests.simulator import test_tracks as tracks
@@ -42,7 +42,7 @@ def test_orders_that_were_confirmed_just_before_everything_died_are_listed():
     with World(POND) as world:
         do(user := start(world), "record", "quay", *DEPTH)
         world.run(1)
-        with patch.object(Bearings, "note", lambda *_: asyncio.sleep(0)):  # It is called four times a second.
+        with patch.object(RunPosition, "note", lambda *_: asyncio.sleep(0)):  # It is called four times a second.
             do(user, "forget", "quay")
             do(user, "alarm", "high", *DEPTH, above=1)
             user.call(lambda run: tracks.define(run, ["peak"]))
@@ -58,7 +58,7 @@ def test_a_track_that_was_confirmed_just_before_everything_died_is_listed_and_ha
         if is_reused:
             do(user, "forget", "peak")
         world.run(2)
-        with patch.object(Bearings, "note", lambda *_: asyncio.sleep(0)):
+        with patch.object(RunPosition, "note", lambda *_: asyncio.sleep(0)):
             [step] = user.call(lambda run: tracks.define(run, ["peak"]))
             world.job.kill()
             leave_only_gateways(world)

@@ -10,7 +10,7 @@ import pytest
 import livesteer
 from livesteer import BadRequest, Overloaded
 from livesteer.agent import backlog
-from livesteer.budget.orders import OrdersPace
+from livesteer.budget.monitors import MonitorsPace
 from livesteer.client.past import Series
 from livesteer.past import series as reading
 from livesteer.past.store import path_of
@@ -298,7 +298,7 @@ def test_an_alarm_whose_firing_is_skipped_goes_by_the_new_past(skips_its_cause):
 def test_only_records_leave_steps_out_and_such_a_step_takes_no_turn_of_its_own(monkeypatch, firm):
     paces = [1.0]
     monkeypatch.setattr(Diarist, "may_track", True)
-    monkeypatch.setattr(OrdersPace, "pace", property(lambda _: paces[-1], lambda *_: None), raising=False)
+    monkeypatch.setattr(MonitorsPace, "pace", property(lambda _: paces[-1], lambda *_: None), raising=False)
     with World(SHAPE) as world:
         user = start(world)
         first = do(user, "record", "quay", *PROBE).step
@@ -448,15 +448,15 @@ class Total(livesteer.View):
 def test_views_that_take_a_query_two_rounds_are_recorded_and_a_failing_one_leaves_gaps():
     with World(replace(SHAPE, toy=Nested, lends=False)) as world:
         user = start(world)
-        do(user, "record", "stock", "nest", "sum", {"field": "u"})
+        do(user, "record", "builtin", "nest", "sum", {"field": "u"})
         do(user, "record", "holes", "holes", "sum", {"field": "u"})
         first = do(user, "record", "own", "nest", "total").step
         world.run(3)
-        for name in ("stock", "own"):
+        for name in ("builtin", "own"):
             series = read(user, name)
             assert len(series) > 40 and series.values.tolist() == (106 - series.steps // 3 % 4).tolist()
         assert series.gaps[:4] == [(it, it) for it in range(first, first + 40) if it % 10 == 0]
-        assert set(read(user, "holes").values) == {100} and not read(user, "stock").gaps
+        assert set(read(user, "holes").values) == {100} and not read(user, "builtin").gaps
         world.until(lambda: "not now" in str(world.roles["gateway0"].past.problems()), "no problem is named")
 
 

@@ -11,7 +11,7 @@ import pytest
 
 from livesteer.gateway.past.alarms import Alarms
 from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, branch, end, in_doubt, pour, reach, restore, resume, water
-from tests.past.test_firm_orders import day, order
+from tests.past.test_firm_monitors import day, order
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
 
@@ -136,7 +136,7 @@ def test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once(has_later_comman
         order(user, "alarm", "high", above=30, then=SHUT)
         world.run(3)
         before = world.job.checkpoints[-1]
-        world.dear["high"] = 0.2
+        world.expensive["high"] = 0.2
         world.run(10)
         if alarms(user)[0].stopped_step is None:
             pytest.fail("the alarm has not been stopped")
@@ -144,7 +144,7 @@ def test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once(has_later_comman
         if has_later_command:
             last = pour(user, gate=1).step
         end(world)
-        world.dear.clear()
+        world.expensive.clear()
         resume(world, before)
         reach(world, last + 20)
         assert 30 < water(world.job) < 60

@@ -1,4 +1,4 @@
-"""Stock writes that overflow, in a process that traps floating-point errors."""
+"""Built-in writes that overflow, in a process that traps floating-point errors."""
 
 import ctypes
 import pathlib

@@ -179,7 +179,7 @@ def test_a_rank_that_declares_parameters_late_starts_from_what_commands_have_set
 
 
 class Namesake(Toy):
-    """Its parameters have the names of a stock write's arguments."""
+    """Its parameters have the names of a built-in write's arguments."""
 
     def declare(self):
         super().declare()
@@ -343,7 +343,7 @@ class Unready(Toy):
             dust.on_edit = lambda field, rows: 1 / 0
 
 
-def test_a_group_of_stock_writes_ends_on_all_ranks_at_an_on_edit_that_raises_on_one(boot):
+def test_a_group_of_builtin_writes_ends_on_all_ranks_at_an_on_edit_that_raises_on_one(boot):
     world = boot(toy=Unready)
     write = ("dust", "set", {"field": "mass", "value": 1})
     ended = group(world.user("ann").ready(), write, ("dike", "set", {"inflow": 9}))

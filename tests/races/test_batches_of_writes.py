@@ -17,7 +17,7 @@ from livesteer.rank.commands import applier
 from livesteer.rank.commands.commands import Commands
 from livesteer.wire import codec
 from tests.races.support import steer
-from tests.races.test_stock_writes import Flats, add
+from tests.races.test_builtin_writes import Flats, add
 from tests.simulator.seams import watch
 from tests.support import unmet
 

@@ -11,8 +11,8 @@ from livesteer.model.errors import SteeringError
 from tests.races.support import steer
 from tests.races.test_accounts import Binding, allowance_of, share_of_binding
 from tests.races.test_commands import Heavy
-from tests.races.test_dear_commands import SMALL, Toiling, applied, schedule, time_as_cheap
 from tests.races.test_drift import APART, Swaying
+from tests.races.test_expensive_commands import SMALL, Toiling, applied, schedule, time_as_cheap
 from tests.simulator.toy import Toy
 from tests.support import unmet
 
@@ -111,8 +111,8 @@ def test_commands_that_have_piled_up_are_acked_within_a_second_of_the_healing(bo
     assert max(acked - max(sent, healed_at) for acks in writers for sent, acked in acks) < 1
 
 
-def test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget(boot):
-    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2, "declared_s": None}), **SMALL)
+def test_a_series_of_an_expensive_handler_that_has_never_run_is_within_the_budget(boot):
+    world = boot(toy=type("Expensive", (Toiling,), {"cost_s": 0.2, "declared_s": None}), **SMALL)
     world.run(1)
     schedule(world.user("ann"), "compute", range(200, 1000, 40))
     world.run(25)
@@ -121,7 +121,7 @@ def test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget(boot
 
 @pytest.mark.parametrize("has_run", [False, True])
 def test_a_series_of_a_handler_far_above_its_price_runs_whole_and_is_charged_to_its_user(boot, has_run):
-    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2}), **SMALL)
+    world = boot(toy=type("Expensive", (Toiling,), {"cost_s": 0.2}), **SMALL)
     world.run(1)
     user = world.user("ann").ready()
     if has_run:
@@ -134,7 +134,7 @@ def test_a_series_of_a_handler_far_above_its_price_runs_whole_and_is_charged_to_
     assert [it.status for it in schedule(user, "set", [10**6], gain=3)] == ["applied"]
 
 
-def test_a_burst_is_spread_after_its_handler_has_grown_dear(boot):
+def test_a_burst_is_spread_after_its_handler_has_grown_expensive(boot):
     world = boot(toy=type("Cheap", (Toiling,), {"cost_s": 1e-5}), **SMALL)
     user = world.user("ann").ready()
     world.run(1)

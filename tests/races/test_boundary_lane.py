@@ -234,7 +234,7 @@ def test_a_second_round_on_a_nested_mesh_is_right_though_the_levels_move_between
     assert bool(counted(world, "batches_for_agents")) == (move_every == 1) or move_every == 3
 
 
-def test_a_stock_view_is_not_blamed_when_nodes_that_come_and_go_use_up_its_rounds(start, monkeypatch):
+def test_a_builtin_view_is_not_blamed_when_nodes_that_come_and_go_use_up_its_rounds(start, monkeypatch):
     _, user = start("", toy=Nested)
     revise, spoilt = outlines.revise, iter([None] * 6)  # each change of who is silent spoils a guess
     monkeypatch.setattr(outlines, "revise", lambda spec, guess, *rest: revise(spec, next(spoilt, guess), *rest))
@@ -288,7 +288,7 @@ def test_a_derived_field_that_raises_exits_writes_or_overflows_harms_no_rank_and
 
 
 @pytest.mark.parametrize("wary", [True, False])
-def test_a_query_dearer_than_a_steps_grant_is_answered_at_one_boundary_and_paid_off(start, monkeypatch, wary):
+def test_a_query_costlier_than_a_steps_grant_is_answered_at_one_boundary_and_paid_off(start, monkeypatch, wary):
     """It may be asked again only if a boundary fell between its arrivals at two nodes, which wary nodes rule out."""
     late = set()
 

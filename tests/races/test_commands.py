@@ -77,14 +77,14 @@ class Heavy(Toy):
             return 1
 
 
-def test_an_entry_dearer_than_a_steps_budget_applies_and_only_the_next_dear_one_waits_for_its_debt(boot):
+def test_an_entry_costlier_than_a_steps_budget_applies_and_only_the_next_expensive_one_waits_for_its_debt(boot):
     # Waiting for enough credit would hold it, and all behind it, for ever.
     world = boot(toy=Heavy)
     user = world.user("ann").ready()
-    dear = [steer(user, "row", "toil", cpu_s=0.2) for _ in range(2)]
+    expensive = [steer(user, "row", "toil", cpu_s=0.2) for _ in range(2)]
     world.run(0.2)
     step, cheap = world.job.step, user.send()
-    assert outcome(world, cheap).step <= step + 2 and {it.status for it in dear} == {"applied"}
+    assert outcome(world, cheap).step <= step + 2 and {it.status for it in expensive} == {"applied"}
     assert steer(user, "row", "toil", cpu_s=0.2, timeout=20).status == "applied"
     assert (world.job.step - step) * world.shape.step_s > 0.1 / world.cluster.budget
 

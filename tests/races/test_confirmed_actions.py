@@ -11,12 +11,12 @@ from livesteer.rank.commands.commands import Commands
 from livesteer.rank.commands.verdicts import refusal
 from livesteer.rank.log.fates import Fates
 from tests.races.support import restart_ranks
-from tests.races.test_dear_commands import SMALL, Toiling, applied, other_user, schedule, time_as_cheap
+from tests.races.test_expensive_commands import SMALL, Toiling, applied, other_user, schedule, time_as_cheap
 from tests.races.test_schedules import actions, done, run_to
 from tests.simulator.seams import watch
 
 
-class Dear(Toiling):
+class Expensive(Toiling):
     cost_s, declared_s = 0.2, None
 
 
@@ -39,7 +39,7 @@ NAMES = ["compute", "wait", "react", "respond"]
 
 @pytest.mark.parametrize("name", NAMES)
 def test_an_untimed_handler_has_one_action_at_a_time_and_then_as_many_as_fit(boot, name):
-    world = boot(toy=Dear, **SMALL)
+    world = boot(toy=Expensive, **SMALL)
     world.run(1)
     plans = schedule(user := world.user("ann").ready(), name, steps := range(200, 1000, 40))
     assert confirmed(plans, steps) == [200]
@@ -48,7 +48,7 @@ def test_an_untimed_handler_has_one_action_at_a_time_and_then_as_many_as_fit(boo
     plans += (more := schedule(user, name, steps := range(400, 1200, 40)))
     world.until(lambda: world.job.step > 1220, "the actions are still to come", 60)
     first, second = [it.spent for it in world.job.ranks]
-    assert first == second and 0.02 * 25 < first.total() < 0.05 * 25 + Dear.cost_s
+    assert first == second and 0.02 * 25 < first.total() < 0.05 * 25 + Expensive.cost_s
     assert ended(user, plans) == {"applied": list(first)} and list(first) == [200, *confirmed(more, steps)]
 
 
@@ -56,7 +56,7 @@ def test_an_untimed_handler_has_one_action_at_a_time_and_then_as_many_as_fit(boo
 @pytest.mark.parametrize("name", ["compute", "respond"])
 @pytest.mark.parametrize("gateway", ["another", "restarted"])
 def test_a_handler_that_has_run_is_timed_for_every_gateway(boot, gateway, name, cost_s):
-    world = boot(toy=type("Undeclared", (Dear,), {"cost_s": cost_s}), gateways=3, **SMALL)
+    world = boot(toy=type("Undeclared", (Expensive,), {"cost_s": cost_s}), gateways=3, **SMALL)
     assert applied(world.user("ann", (0,)).ready(), name)
     if gateway == "restarted":
         world.kill("gateway0")
@@ -71,7 +71,7 @@ def test_a_handler_that_has_run_is_timed_for_every_gateway(boot, gateway, name, 
 
 
 def test_a_timing_says_nothing_of_a_far_larger_region(boot):
-    class Dredging(Dear):
+    class Dredging(Expensive):
         def declare(self):
             super().declare()
             self.mesh.command(self.dredge)
@@ -90,7 +90,7 @@ def test_a_timing_says_nothing_of_a_far_larger_region(boot):
 
 
 def test_a_handler_that_has_run_in_a_pause_is_timed(boot):
-    world = boot(toy=type("Cheap", (Dear,), {"cost_s": 1e-4}), **SMALL)
+    world = boot(toy=type("Cheap", (Expensive,), {"cost_s": 1e-4}), **SMALL)
     user = world.user("ann").ready()
     assert done(user, lambda run: run.pause()).status == "applied" and applied(user, "compute")
     assert {it.status for it in schedule(user, "compute", range(400, 1200, 40))} == {"applied"}
@@ -98,7 +98,7 @@ def test_a_handler_that_has_run_in_a_pause_is_timed(boot):
 
 
 def test_the_limit_is_for_each_handler_and_a_cancellation_lifts_it(boot):
-    world = boot(toy=Dear, **SMALL)
+    world = boot(toy=Expensive, **SMALL)
     ann, bo = world.user("ann").ready(), other_user(world, "bo")
     first, *others = schedule(ann, "compute", [900]) + schedule(ann, "wait", [901]) + schedule(bo, "compute", [902])
     assert [it.status for it in (first, *others)] == ["applied", "applied", "rejected"]
@@ -128,7 +128,7 @@ def test_a_cost_that_is_no_time_is_refused_at_the_declaration(cost_s):
 
 @pytest.mark.parametrize("name", NAMES)
 def test_actions_that_overrun_all_run_and_their_user_can_only_cancel_until_that_is_repaid(boot, name):
-    world = boot(toy=Dear, **SMALL)
+    world = boot(toy=Expensive, **SMALL)
     ann, bo = world.user("ann").ready(), other_user(world, "bo")
     time_as_cheap(world, ann, name)
     *plans, last = schedule(ann, name, [*(steps := range(200, 600, 40)), 10**6])
@@ -141,7 +141,7 @@ def test_actions_that_overrun_all_run_and_their_user_can_only_cancel_until_that_
         schedule(ann, name, [5000])
     assert done(ann, lambda run: run.cancel(last.index, timeout=1)).status == "applied"
     assert schedule(bo, name, [6000])[0].status == "applied"
-    world.run(len(steps) * Dear.cost_s / (0.05 / 2))  # Commands may have over half of the budget.
+    world.run(len(steps) * Expensive.cost_s / (0.05 / 2))  # Commands may have over half of the budget.
     assert not ann.call(lambda run: run.status()).held_back
     assert schedule(ann, name, [9000])[0].status == "applied"
 
@@ -157,7 +157,7 @@ def test_an_alarms_action_runs_though_its_user_is_in_debt_and_its_rank_freezes(b
     assert user.call(lambda run: run.status()).held_back and world.job.ranks[0].spent.total() == 5 * 2.0
 
 
-class Pumping(Dear):
+class Pumping(Expensive):
     def declare(self):
         super().declare()
         self.steering.parameters("grid", effects=("react",), limit=livesteer.Param(0.0))
@@ -174,7 +174,7 @@ def test_neither_a_parameters_reaction_nor_one_handler_on_many_objects_escapes(b
     for number in range(20):
         done(user, lambda run, at=number: run.schedule(call[0].format(at), *call[1:], at_step=200 + 40 * at))
     world.run(30)
-    assert 0 < world.job.ranks[0].spent.total() < 0.05 * 20 + 3 * Dear.cost_s
+    assert 0 < world.job.ranks[0].spent.total() < 0.05 * 20 + 3 * Expensive.cost_s
 
 
 @pytest.mark.parametrize("call", [("knobs", "sweep", {"times": 0}), ("weir", "set", {"height": 1})])
@@ -238,11 +238,11 @@ def test_anothers_overruns_leave_a_modest_user_every_action(boot):
     world = boot(toy=type("Modest", (Toiling,), {"cost_s": 0.02}), **SMALL)
     ann, bo = world.user("ann").ready(), other_user(world, "bo")
     assert applied(ann, "sweep", times=0) and applied(bo, "compute")
-    dear = schedule(ann, "sweep", [150, 151], times=200)
+    expensive = schedule(ann, "sweep", [150, 151], times=200)
     world.until(lambda: world.job.step > 160, "the actions are still to come", 60)
     plans = schedule(bo, "compute", steps := range(300, 3000, 40))
     world.run(80)
-    assert ended(bo, plans) == {"applied": list(steps)} and ended(ann, dear) == {"applied": [150, 151]}
+    assert ended(bo, plans) == {"applied": list(steps)} and ended(ann, expensive) == {"applied": [150, 151]}
 
 
 def test_a_resume_rejects_again_the_actions_that_an_earlier_release_rejected(boot, monkeypatch):
@@ -253,7 +253,7 @@ def test_a_resume_rejects_again_the_actions_that_an_earlier_release_rejected(boo
             return run_action(commands, index, plan)
         commands._outcomes.note_action(index, refusal(Cause.SCHEDULE, "actions have taken 2 s beyond the budget"))
 
-    world = boot(toy=Dear, **SMALL | {"checkpoint_every": 100})
+    world = boot(toy=Expensive, **SMALL | {"checkpoint_every": 100})
     time_as_cheap(world, user := world.user("ann").ready(), "wait")
     with monkeypatch.context() as patches:
         patches.setattr(Commands, "_run_action", rejecting)

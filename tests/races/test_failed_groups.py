@@ -1,4 +1,4 @@
-"""What a failed command has written is put back, with the stock commands before it in its group."""
+"""What a failed command has written is put back, with the built-in commands before it in its group."""
 
 from __future__ import annotations
 
@@ -10,7 +10,7 @@ from tests.races.support import steer
 from tests.races.test_agreement import BOX, group
 from tests.simulator.toy import Toy
 
-STOCK = [
+BUILTIN = [
     ("dike", "set", {"inflow": 9, "gaps": [1.0, 2.0], "at": (3, 3), "area": (0, 0, 2, 2)}),
     ("dust", "add", {"field": "mass", "value": 1, "region": (0, 0, 2.5, 1)}),
     ("mud", "add", {"field": "depth", "value": 2, "region": (1, 0, 7, 1)}),
@@ -62,23 +62,23 @@ def states(world):
 
 
 @pytest.mark.parametrize("failing", [-1, 0, 3])
-def test_the_stock_commands_before_a_handler_that_raises_are_taken_back(boot, failing):
+def test_the_builtin_commands_before_a_handler_that_raises_are_taken_back(boot, failing):
     world = boot(toy=Site)
     user, before = world.user("ann").ready(), repr(world.job.ranks[2].dike.values)
-    ended = group(user, *STOCK, ("dike", "heighten", {"failing": failing}))
+    ended = group(user, *BUILTIN, ("dike", "heighten", {"failing": failing}))
     assert ended.status == "failed" and "no stone here; those before it were taken back" in ended.error
     assert states(world) == [(5.0, None, 1, 4)] * 4 and repr(world.job.ranks[2].dike.values) == before
     assert user.call(lambda run: run["mud"].max("depth")).value == 1
 
 
 @pytest.mark.parametrize("first", ["edit", "assign", "all"])
-@pytest.mark.parametrize("stock", [[], STOCK])
-def test_what_the_handler_has_written_to_fields_and_parameters_is_put_back_too(boot, first, stock):
+@pytest.mark.parametrize("builtin", [[], BUILTIN])
+def test_what_the_handler_has_written_to_fields_and_parameters_is_put_back_too(boot, first, builtin):
     world = boot(toy=Site)
     user, before = world.user("ann").ready(), repr(world.job.ranks[2].dike.values)
     args = {"failing": 0, "first": first}
-    ended = group(user, *stock, ("dike", "heighten", args)) if stock else steer(user, "dike", "heighten", **args)
-    assert (ended.status, ended.changed, ended.undone) == ("failed", (), bool(stock)) and "put back" in ended.error
+    ended = group(user, *builtin, ("dike", "heighten", args)) if builtin else steer(user, "dike", "heighten", **args)
+    assert (ended.status, ended.changed, ended.undone) == ("failed", (), bool(builtin)) and "put back" in ended.error
     assert states(world) == [(5.0, None, 1, 4)] * 4 and repr(world.job.ranks[2].dike.values) == before
     assert user.call(lambda run: run["mud"].max("depth")).value == 1
     assert not world.replay(world.job.step, ranks=2).refusal
@@ -94,7 +94,7 @@ def test_after_new_rows_on_one_rank_fields_stay_on_all_and_parameters_do_not(boo
 @pytest.mark.parametrize("first", ["write", "rows"])
 def test_they_stay_on_all_ranks_if_the_handler_has_built_on_them_on_one(boot, first):
     world = boot(toy=Site)
-    ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 0, "first": first}))
+    ended = group(world.user("ann").ready(), *BUILTIN, ("dike", "heighten", {"failing": 0, "first": first}))
     assert ended.status == "failed" and "taken back" not in ended.error
     assert [(it[0] >= 11, it[2]) for it in states(world)] == [(True, 2)] * 3 + [(True, 1)]
 
@@ -106,21 +106,21 @@ def test_they_stay_if_a_reaction_has_run(boot):
             self.steering.react("flow", lambda: setattr(self, "flow", self.dike["inflow"]))
 
     world = boot(toy=Reacting)
-    ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": -1}))
+    ended = group(world.user("ann").ready(), *BUILTIN, ("dike", "heighten", {"failing": -1}))
     assert ended.status == "failed" and "taken back" not in ended.error
     assert [(it.flow, it.dike["inflow"]) for it in world.job.ranks] == [(11, 11)] * 4
 
 
 def test_they_stay_if_it_succeeds(boot):
     world = boot(toy=Site)
-    assert group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 9})).status == "applied"
+    assert group(world.user("ann").ready(), *BUILTIN, ("dike", "heighten", {"failing": 9})).status == "applied"
     assert [(it[0], it[3]) for it in states(world)] == [(11, 6), (11, 18), (11, 18), (11, 6)]
 
 
 @pytest.mark.parametrize("after", [0, 1])
 def test_a_long_error_leaves_room_to_say_what_became_of_the_group(boot, after):
     failing = ("dike", "heighten", {"failing": 0, "why": "på grund af " * 60})
-    error = group(boot(toy=Site).user("ann").ready(), *STOCK, failing, *STOCK[:after]).error
+    error = group(boot(toy=Site).user("ann").ready(), *BUILTIN, failing, *BUILTIN[:after]).error
     assert "ValueError: på grund af" in error and error.endswith("; those before it were taken back")
     assert ("the commands after command 6 did not run" in error) == bool(after)
 
@@ -137,9 +137,9 @@ class Guarded(Site):
 
 
 @pytest.mark.parametrize("rest", [[], [("dike", "set", {"inflow": 13})], [("dike", "heighten", {"failing": 9})]])
-def test_a_stock_write_that_fails_on_one_rank_is_taken_back_with_those_before_it(boot, rest):
+def test_a_builtin_write_that_fails_on_one_rank_is_taken_back_with_those_before_it(boot, rest):
     world = boot(toy=Guarded)
-    ended = group(world.user("ann").ready(), *STOCK, ("silt", "add", {"field": "mass", "value": 1}), *rest)
+    ended = group(world.user("ann").ready(), *BUILTIN, ("silt", "add", {"field": "mass", "value": 1}), *rest)
     assert ended.status == "failed" and "command 6 of" in ended.error and "taken back" in ended.error
     assert states(world) == [(5.0, None, 1, 4)] * 4 and [it.silt[0] for it in world.job.ranks] == [1] * 4
 

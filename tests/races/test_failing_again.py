@@ -7,10 +7,10 @@ import pytest
 from livesteer.model.entries import Cause
 from tests.races.support import restart_ranks, steer
 from tests.races.test_agreement import group
-from tests.races.test_failed_groups import STOCK, Site, states
+from tests.races.test_failed_groups import BUILTIN, Site, states
 from tests.races.test_schedules import done, run_to
 
-REPAIR = [*STOCK, ("dike", "repair", {})]
+REPAIR = [*BUILTIN, ("dike", "repair", {})]
 TAKEN_BACK, KEPT = [1] * 4, [2, 2, 2, 1]
 CHANGES = [{"failing": (1,)}, {"failing": (0, 1, 2)}, {"failing": (0, 1, 2, 3)}, {"failing": ()}, {"first": "edit"}]
 
@@ -172,6 +172,6 @@ def test_no_rank_takes_a_group_back_if_on_edit_raises_on_one_for_that(boot):
                 self.steering._objects.own["dust"].on_edit = lambda field, rows: next(edits)
 
     world = boot(toy=Tiring)
-    ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 0}))
+    ended = group(world.user("ann").ready(), *BUILTIN, ("dike", "heighten", {"failing": 0}))
     assert ended.status == "failed" and not ended.undone
     assert [(it[0], it[2], it[3]) for it in states(world)] == [(11, 2, 6), (11, 2, 18), (11, 2, 18), (11, 1, 6)]

@@ -88,7 +88,7 @@ def test_closing_tells_of_a_handler_that_raised_behind_a_silent_agent(boot):
     assert user.call(lambda run: ticket.wait()).status == "failed"
 
 
-@pytest.mark.parametrize(("command", "reductions"), [("stock", 0), ("own", 1)])
+@pytest.mark.parametrize(("command", "reductions"), [("builtin", 0), ("own", 1)])
 def test_a_parameter_adds_no_wait_for_a_slow_reduction_and_a_handler_adds_one(boot, command, reductions):
     world = boot(toy=Knobbed, step_s=0.05, collective_s=0.05, unevenness=0.0, checkpoint_every=1000)
     user = world.user("ann").ready()
@@ -111,7 +111,7 @@ def test_a_parameter_adds_no_wait_for_a_slow_reduction_and_a_handler_adds_one(bo
 
 
 @pytest.mark.parametrize("overlaps", [True, False])
-def test_a_stock_commands_fate_is_right_while_the_nodes_that_have_its_target_are_silent(boot, overlaps):
+def test_a_builtin_commands_fate_is_right_while_the_nodes_that_have_its_target_are_silent(boot, overlaps):
     world = boot(toy=Gauged, overlaps=overlaps)
     user, thaw = world.user("ann").ready(), world.freeze("rank0")
     hit, miss = (
@@ -125,7 +125,7 @@ def test_a_stock_commands_fate_is_right_while_the_nodes_that_have_its_target_are
     assert [(it.status, it.pieces) for it in found] == [("applied", None), ("missed", None)]
 
 
-def test_a_checkpoint_knows_that_a_stock_commands_target_was_deleted(boot):
+def test_a_checkpoint_knows_that_a_builtin_commands_target_was_deleted(boot):
     world = boot(toy=Gauged, checkpoint_every=1)
     user, job = world.user("ann").ready(), world.job
     world.run(2)

@@ -38,7 +38,7 @@ def test_a_station_that_forgets_to_is_caught(restart_and_steer, monkeypatch):
 
 
 @pytest.mark.parametrize(("count", "ahead"), [(4, 0), (8, 1)])
-def test_in_a_large_cell_each_agent_in_turn_gets_an_entry_ahead_of_the_convoy(count, ahead):
+def test_in_a_large_cell_each_agent_in_turn_gets_an_entry_ahead_of_the_step_batcher(count, ahead):
     feed, gateway, agents = Feed(along := Mock()), Mock(), [Mock() for _ in range(count)]
     feed.add_source(gateway)
     for agent in agents:

@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 
 from livesteer.front import tokens
-from livesteer.gateway.command_bills import DEAR_DEPTH_S
+from livesteer.gateway.command_bills import EXPENSIVE_DEPTH_S
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded
 from tests.races.support import acked, outcome, steer
@@ -164,9 +164,9 @@ def test_with_long_steps_two_rare_costs_hold_up_no_later_command(boot):
         assert all(sent.acked_at - sent.began < WAIT_FOR_TURN_S / 10 for sent in burst)
 
 
-def test_with_long_steps_dear_commands_are_still_held_to_the_budget(boot):
+def test_with_long_steps_expensive_commands_are_still_held_to_the_budget(boot):
     world = boot(toy=Heavy, step_s=0.35)
     user, began, count = world.user("ann").ready(), world.now, 40
     for _ in range(count):
         steer(user, "row", "toil", cpu_s=0.05, timeout=30)
-    assert count * 0.05 < world.cluster.budget * (world.now - began + DEAR_DEPTH_S)
+    assert count * 0.05 < world.cluster.budget * (world.now - began + EXPENSIVE_DEPTH_S)

@@ -119,8 +119,8 @@ def test_a_mistaken_subscription_is_refused_and_leaves_nothing(boot):
     assert not world.roles["gateway0"].subscriptions.topics
 
 
-def standing_on(world):
-    return [bool(it.steering._boundary._node.standing) for it in world.job.ranks]
+def persistent_on(world):
+    return [bool(it.steering._boundary._node.persistent) for it in world.job.ranks]
 
 
 @pytest.mark.parametrize(
@@ -151,20 +151,20 @@ def test_views_stand_on_the_nodes_and_every_due_step_comes_with_nothing_asked(bo
 def test_the_ranks_stop_answering_once_nobody_renews_the_questions(boot, lost):
     world = boot(lane="boundary")
     watching(user := world.user("ann").ready())
-    world.until(lambda: all(standing_on(world)), "nothing stands")
+    world.until(lambda: all(persistent_on(world)), "nothing stands")
     for name in lost:
         user.call(lambda run: run.close()) if name == "ann" else world.kill(name)
-    world.until(lambda: not any(standing_on(world)), "questions still stand", tree.STANDS_S + 1)
+    world.until(lambda: not any(persistent_on(world)), "questions still stand", tree.STANDS_S + 1)
 
 
-def test_gateways_keep_their_own_questions_standing(boot):
+def test_gateways_keep_their_own_questions_persistent(boot):
     world = boot(lane="boundary", gateways=3)
     seen = [watching(world.user(f"user{it}", (it,)).ready(), every=it + 1) for it in range(3)]
     world.run(5)
     world.kill("gateway0")
     world.run(2 * tree.STANDS_S)
     assert [set(gaps(it[-70:])) for it in seen[1:]] == [{2}, {3}]
-    assert all([set(it.steering._boundary._node.standing._sets) == {1, 2} for it in world.job.ranks])
+    assert all([set(it.steering._boundary._node.persistent._sets) == {1, 2} for it in world.job.ranks])
 
 
 @pytest.mark.parametrize("delay_s", [5e-4, 0.03])
@@ -172,7 +172,7 @@ def test_with_frames_a_view_stands_only_if_asking_loses_steps(boot, delay_s):
     world = boot(delay_s=delay_s)
     replies = watching(world.user("ann").ready(), timeout=10)
     world.run(15)
-    assert set(gaps(replies[-100:])) == {1} and any(standing_on(world)) == (delay_s > 0.01)
+    assert set(gaps(replies[-100:])) == {1} and any(persistent_on(world)) == (delay_s > 0.01)
 
 
 @pytest.mark.parametrize("lane", ["", "boundary"])
@@ -229,7 +229,7 @@ def test_each_step_is_kept_and_reaches_a_subscriber(boot, monkeypatch, stations)
 def test_queries_that_take_much_of_the_budget_are_all_served_at_fewer_boundaries(boot, subscribed):
     """Binding for a boundary's answers takes 3.2% of its step, which the income could pay for at each."""
 
-    class Dear(Binding):
+    class Expensive(Binding):
         def __array__(self, *_, **__):
             self.process.cpu_s += 8e-4
             return np.array([(0.5, 0.5)])
@@ -245,7 +245,7 @@ def test_queries_that_take_much_of_the_budget_are_all_served_at_fewer_boundaries
         asked.append(user.process.create_task(ask()))
         user.process.call_later(0.01, tick)
 
-    world = boot(toy=Dear, step_s=0.025, unevenness=0, lane="boundary", nodes=1, ranks=1, stations=1)
+    world = boot(toy=Expensive, step_s=0.025, unevenness=0, lane="boundary", nodes=1, ranks=1, stations=1)
     user, asked, replies, steps = world.user("ann").ready(), [], [], []
     user.process.call_soon(tick)
     if subscribed:

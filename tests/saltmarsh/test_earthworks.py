@@ -35,7 +35,7 @@ def log_of(folder, commands, is_old=False):
         for index, (name, args) in enumerate(commands, 1):
             ground = ("ground",) * (args.get("field") == "bed" and not is_old)
             effects = {"refine": ("regrid", "dt"), "release": ()}.get(name, ("dt", *ground))
-            traits = {"effects": effects, "stock": "field" in args, "after_step": 0, "format": 0 if is_old else 4}
+            traits = {"effects": effects, "builtin": "field" in args, "after_step": 0, "format": 0 if is_old else 4}
             await log.submit(
                 Submission("client", 0, index, b"", codec.encode(Command("water#0", name, args, **traits)))
             )

@@ -50,10 +50,10 @@ class Costs:
     query_s: float = 2e-5  # An agent takes this for each of its ranks.
     view_s: float = 0.3  # of an agent's thread, for the toy's own view
     wake_s: float = 5e-5  # of an agent, for each message from above
-    courier: bool = False  # True if it stages usual batches, which then cost no wake.
+    fast_path: bool = False  # True if it stages usual batches, which then cost no wake.
     command_s: float = 2e-4
     regrid_s: float = 0.004
-    orders_s: float = 0.0  # at each step at which tracks or records are served
+    monitors_s: float = 0.0  # at each step at which tracks or records are served
 
     def work_s(self, rank: int, node: int, step: int) -> float:
         sway = self.sway * (-1) ** ((step + 3 * node) // 5)
@@ -326,8 +326,8 @@ class CoreWorld(World):
             patch.object(Answerer, "read", staticmethod(read)),
             patch.object(batch, "split", priced),
             patch.object(Worker, "run", in_thread),
-            *[patch("livesteer.agent.courier.Courier.stage_like", lambda *_: None)] * (not costs.courier),
+            *[patch("livesteer.agent.fast_path.FastPath.stage_like", lambda *_: None)] * (not costs.fast_path),
             watch(Agent, "_receive", before=lambda *_: self._running().compute(self.slowness * costs.wake_s)),
             watch(Voter, "count", after=lambda *_: self._running().compute(costs.upkeep_s)),
-            watch(Sensor, "end_orders", before=lambda *_: self._running().compute(costs.orders_s)),
+            watch(Sensor, "end_monitors", before=lambda *_: self._running().compute(costs.monitors_s)),
         ]

@@ -82,14 +82,14 @@ class Generated(Toy):
 
     def _note_pauses(self, solver: Solver) -> None:
         commands = self.steering._commands
-        tell = commands.tell_standing
+        tell = commands.tell_paused
 
         def note() -> None:
             levels = [value for key, value in solver.state().items() if key[0] == "level"]
             self.shown[self.step, self.steering._commands.index] = sum(levels)
             tell()
 
-        commands.tell_standing = note
+        commands.tell_paused = note
 
     def _exchange(self, share: State) -> State:
         pooled = self.job.in_transit.setdefault(self.comm.calls, {})
@@ -152,13 +152,13 @@ async def ask(user: User, replies: list[Any]) -> None:
 
 
 def _draw_group(random: Random) -> list[tuple[str, str, dict[str, Any]]]:
-    """Stock commands mostly come first, since only those can be taken back."""
-    parts = [_draw_stock(random) for _ in range(random.randint(0, 2))]
+    """Built-in commands mostly come first, since only those can be taken back."""
+    parts = [_draw_builtin(random) for _ in range(random.randint(0, 2))]
     parts.append(_draw_stumble(random) if random.random() < 0.4 else _draw_command(random))
     return parts + [_draw_command(random) for _ in range(random.randint(0, 1))]
 
 
-def _draw_stock(random: Random) -> tuple[str, str, dict[str, Any]]:
+def _draw_builtin(random: Random) -> tuple[str, str, dict[str, Any]]:
     name, field, width = random.choice(
         [("row", "level", PATCHES), ("row", "bed", PATCHES), ("floats", "mass", FLOATS + 1), ("pond", "depth", 1)]
     )
@@ -179,7 +179,7 @@ def _draw_command(random: Random) -> tuple[str, str, dict[str, Any]]:
     stirring = {"number": number, "patch": random.randrange(PATCHES)}
     return random.choice(
         [
-            *[_draw_stock(random) for _ in range(4)],
+            *[_draw_builtin(random) for _ in range(4)],
             *[("row", name, stirring) for name in ("stir", "stir_if_fit", "refine")],
             _draw_stumble(random),
             ("tally", "count", {"number": number}),

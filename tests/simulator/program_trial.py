@@ -352,7 +352,7 @@ def run_program_trial(seed: int) -> Result:
     )
     kind = detail = ""
     with World(shape, seed) as world:
-        if seed % 8 == 1:  # Actions then seem so dear that they are weighed against the budget.
+        if seed % 8 == 1:  # Actions then seem so expensive that they are weighed against the budget.
             world.enter_context(patch("livesteer.gateway.command_bills._UNTIMED_ACTION_S", 0.2))
         trial = ProgramTrial(world, random, launch)
         world.say(f"{shape} {launch.program}")

@@ -64,7 +64,7 @@ class _Object:
 
     def run(self, command: Command) -> None:
         args = command.args
-        if not command.stock:
+        if not command.builtin:
             self.handlers[command.name](self, **args)
         elif "field" not in args:
             self.values.update(args)
@@ -193,7 +193,7 @@ class Reference:
         insist(bool(failed_at) == (outcome.status == "failed"), "fails" if failed_at else "does not fail")
         insist(len(parts) == 1 or not failed_at or outcome.part == failed_at, f"fails at part {failed_at}")
         if outcome.undone:
-            insist(all(it.stock for it in parts[: failed_at - 1]), "has undone the solver's own work")
+            insist(all(it.builtin for it in parts[: failed_at - 1]), "has undone the solver's own work")
             self._plans = plans
             for put_back in put_backs:
                 put_back()
@@ -202,7 +202,7 @@ class Reference:
         if part.key not in self._objects:
             return False
         succeeded = True
-        for name in part.args if part.stock else ():
+        for name in part.args if part.builtin else ():
             self._plans.pop((part.key, name), None)
         put_back = self._objects[part.key].keep()
         try:

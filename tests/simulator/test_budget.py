@@ -10,7 +10,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from livesteer.agent.courier import Courier
+from livesteer.agent.fast_path import FastPath
 from livesteer.budget.controller import Controller
 from livesteer.budget.scheduler import Scheduler
 from livesteer.gateway.caller import Caller
@@ -43,9 +43,9 @@ OVERLOADS: dict[str, tuple[Request, float, int]] = {
     "a process pool": (probe, 600, 200),
     "a storm of commands": (churn, 300, 30),
     "a storm of regrids": (refine, 20, 30),
-    "dear views": (slow_view, 3, 30),
+    "expensive views": (slow_view, 3, 30),
 }
-DEAR_QUERIES = Costs(query_s=6e-5)  # so that about 120 a second fit, and ten times as many are soon simulated
+EXPENSIVE_QUERIES = Costs(query_s=6e-5)  # so that about 120 a second fit, and ten times as many are soon simulated
 # A user may start a burst ahead of the budget, which a run of a few seconds would show.
 ONSET_S, LASTING_S = 5, 25
 
@@ -80,7 +80,7 @@ def test_the_standard_load_is_served_from_its_first_second_within_the_budget(lay
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
 
 
-def try_overload(layout: str, overload: str, costs: Costs = DEAR_QUERIES) -> None:
+def try_overload(layout: str, overload: str, costs: Costs = EXPENSIVE_QUERIES) -> None:
     """Raises a Violation whose kind says what has failed."""
     request, rate, connections = OVERLOADS[overload]
     with started(layout, costs) as world:
@@ -116,10 +116,10 @@ def test_an_overload_is_held_to_the_budget_and_only_its_own_user_pays(layout, ov
 
 
 @pytest.mark.parametrize("overload", ["ten times capacity", "a process pool"])
-def test_so_it_is_while_couriers_stage_the_batches(overload):
+def test_so_it_is_while_the_fast_path_stages_the_batches(overload):
     staging = []
-    with watch(Courier, "stage_like", after=lambda *_: staging.append(True)):
-        try_overload("ordinary", overload, replace(DEAR_QUERIES, courier=True))
+    with watch(FastPath, "stage_like", after=lambda *_: staging.append(True)):
+        try_overload("ordinary", overload, replace(EXPENSIVE_QUERIES, fast_path=True))
     assert staging
 
 
@@ -148,7 +148,7 @@ def test_subscriptions_thin_out_before_any_query_is_refused():
         async for reply in run["row"].subscribe("probe", field="level", at=(place, 0.5)):
             steps.append(reply.step)
 
-    with started("ordinary", DEAR_QUERIES) as world:
+    with started("ordinary", EXPENSIVE_QUERIES) as world:
         team, updates = Team(world, "team", 10), [[] for _ in range(60)]
         for number, steps in enumerate(updates):
             client = team.clients[number % 10]
@@ -170,7 +170,7 @@ BROKEN = {
     "the rate never falls": (Controller, "_ranks_rate", lambda *_: 1.0, "ten times capacity", "budget"),
     "nothing is charged": (Scheduler, "_charge", lambda *_: None, "a storm of commands", "budget"),
     "users are not told apart": (Caller, "__init__", _as_one, "a process pool", "fairness"),
-    "dear work is never held back": (Scheduler, "dear_wait_s", lambda *_: 0.0, "dear views", "budget"),
+    "expensive work is never held back": (Scheduler, "expensive_wait_s", lambda *_: 0.0, "expensive views", "budget"),
 }
 
 
@@ -237,7 +237,7 @@ def test_bursts_that_neighbours_inherit_before_a_reduction_are_held_to_the_budge
 
 @pytest.mark.parametrize("rate", [250, 1000])
 def test_what_an_overload_takes_at_its_onset_is_paid_back(rate):
-    with started("ordinary", DEAR_QUERIES) as world:
+    with started("ordinary", EXPENSIVE_QUERIES) as world:
         Stream(team := Team(world, "greedy", 30), probe, 60)
         world.run(ONSET_S)
         Stream(team, probe, rate, burst=4)
@@ -295,7 +295,7 @@ def test_spikes_at_long_steps_seldom_share_a_boundary_where_that_would_save_litt
     assert max(strides) <= 2 and strides.count(2) <= shared * len(strides) and queries.served == 1
 
 
-def test_boundaries_that_turn_dear_are_shared_within_the_budget_until_they_are_cheap_again():
+def test_boundaries_that_turn_expensive_are_shared_within_the_budget_until_they_are_cheap_again():
     with started("ordinary", Costs(step_s=0.065, answering_s=4.5e-4, query_s=5e-7, wake_s=5e-6)) as world:
         queries = Stream(Team(world, "team", 10), probe, 150, burst=4)
         world.run(10)

@@ -125,12 +125,12 @@ def test_a_mesh_that_changed_once_long_ago_costs_nothing_more(lane):
     assert wait_s < PROMPT_S and added < BUDGET
 
 
-@pytest.mark.parametrize(("kind", "stopped"), [("record", []), ("alarm", ["dear"])])
+@pytest.mark.parametrize(("kind", "stopped"), [("record", []), ("alarm", ["expensive"])])
 def test_a_track_is_not_stopped_for_the_audits_that_another_order_needs(kind, stopped):
     async def order(run):
         await (await run["row"].track("peak", "level", shape=(8, 1))).wait()
         how = {"every": 2} if kind == "record" else {"above": 1e9}
-        await (await getattr(run, kind)("dear", "bay", "sum", {"field": "depth"}, **how)).wait()
+        await (await getattr(run, kind)("expensive", "bay", "sum", {"field": "depth"}, **how)).wait()
 
     with drifting("", range(0, 10**6, 20)) as (world, team):
         team.clients[0].call(order)
@@ -140,10 +140,10 @@ def test_a_track_is_not_stopped_for_the_audits_that_another_order_needs(kind, st
 
 
 @pytest.mark.parametrize("after_s", [20, pytest.param(5, marks=unmet("bug 1525: that takes four long periods"))])
-def test_a_record_whose_audits_are_too_dear_is_soon_thinned(after_s):
+def test_a_record_whose_audits_are_too_expensive_is_soon_thinned(after_s):
     with drifting("", OFTEN) as (world, team):
         world.run(8)
-        team.clients[0].call(lambda run: run.record("dear", "bay", "sum", {"field": "depth"}))
+        team.clients[0].call(lambda run: run.record("expensive", "bay", "sum", {"field": "depth"}))
         world.run(after_s)
         assert measure(world, 10).added < BUDGET
 

@@ -11,7 +11,7 @@ from livesteer.budget.controller import Controller
 from livesteer.gateway.admission import Admission
 from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.seams import watch
-from tests.simulator.test_beside_orders import FULL, beside_a_record
+from tests.simulator.test_beside_monitors import FULL, beside_a_record
 from tests.simulator.test_budget import started
 from tests.simulator.traffic import Stream, Team, any_command, measure, probe
 from tests.support import unmet
@@ -85,7 +85,7 @@ def test_a_view_that_comes_just_after_a_cut_of_its_rate_is_charged_for_that_cut_
             with patch.object(Admission, "earn"):  # It runs at most every 10 ms, so a query can see a cut first.
                 world.run(2)
                 task = user.process.create_task(user.run["row"].census(nonce=3, timeout=30))
-                world.until(lambda: admission._dear_bills, "the view has not been let in")
+                world.until(lambda: admission._expensive_bills, "the view has not been let in")
             admission.earn(admission._clock())
             world.until(task.done, "the call has not ended")
             (wait_s,) = admission.scheduler.held_back().values()
@@ -139,16 +139,16 @@ def test_steps_of_a_few_milliseconds_share_a_boundary_by_the_dozen(seed):
         assert measure(world, 8).added < 0.05 and queries.served == 1
 
 
-TOO_DEAR = unmet("bug 1033: it costs more than the budget has left")
+TOO_EXPENSIVE = unmet("bug 1033: it costs more than the budget has left")
 
 
-@TOO_DEAR
+@TOO_EXPENSIVE
 def test_the_standard_load_is_served_on_a_host_where_it_costs_more():
     assert answers(400) > 0.95 * 400 * 20
 
 
-@TOO_DEAR
-def test_a_load_that_fits_alone_is_served_beside_a_dear_record():
+@TOO_EXPENSIVE
+def test_a_load_that_fits_alone_is_served_beside_an_expensive_record():
     with started("ordinary", FULL) as world:
         alone = Stream(Team(world, "team", 40), probe, 40, burst=4)
         world.run(15)

@@ -10,7 +10,7 @@ import livesteer
 from livesteer.budget.meetings import GAP_S_MAX
 from tests.simulator import cores
 from tests.simulator.test_budget import BUDGET, STATUS_ERROR
-from tests.simulator.test_orders import done
+from tests.simulator.test_monitors import done
 from tests.simulator.traffic import Stream, Team, confirmed_churn, measure
 from tests.support import unmet
 
@@ -86,7 +86,7 @@ def test_commands_are_refused_where_sharing_would_keep_acked_ones_waiting():
     assert commands.refusals and len(served) > 30 and max(served) < 10
 
 
-def test_ranks_that_are_stopped_in_turn_make_no_command_dear_and_no_ballot_long():
+def test_ranks_that_are_stopped_in_turn_make_no_command_expensive_and_no_ballot_long():
     with uneven(0.02, sway=0.0) as world:
         commands = Stream(Team(world, "team", 1), lambda run, _: run["row"].churn(timeout=10), 1)
         for turn in range(14):

@@ -6,13 +6,13 @@ from livesteer.rank.boundary.boundary import Boundary
 from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.seams import watch
 from tests.simulator.test_budget import BUDGET
-from tests.simulator.test_orders import done
+from tests.simulator.test_monitors import done
 from tests.simulator.toy import PATCHES
 from tests.simulator.traffic import Stream, Team, measure
 from tests.support import unmet
 
-SHORT_STEPS = Costs(step_s=0.002, orders_s=5e-5, upkeep_s=3e-5, binding_s=0)
-ORDERED_S = 8e-5  # at every step while an order is in force. Upkeep is then 2.6%; real runs had 2.4 to 4.1.
+SHORT_STEPS = Costs(step_s=0.002, monitors_s=5e-5, upkeep_s=3e-5, binding_s=0)
+ORDERED_S = 8e-5  # at every step while a monitor is in force. Upkeep is then 2.6%; real runs had 2.4 to 4.1.
 
 
 def add(run, _):
@@ -20,7 +20,7 @@ def add(run, _):
 
 
 @pytest.mark.parametrize("sway", [0, 0.4])
-def test_four_stock_writes_a_second_fit_the_budget_of_a_solver_with_no_reduction(sway):
+def test_four_builtin_writes_a_second_fit_the_budget_of_a_solver_with_no_reduction(sway):
     with CoreWorld(Costs(step_s=0.04, reduces=False, sway=sway), "", True, ranks_per_core=1) as world:
         world.boot()
         writes = Stream(Team(world, "team", 4), add, 4)
@@ -37,11 +37,11 @@ def test_short_steps_fit_the_budget(gauge):
         if gauge:
             place = {"field": "level", "at": (1, 0.5)}
             world.user("ann").call(lambda run: done(run.record("gauge", "row", "probe", place)))
-        world.run(20)  # Orders may run ahead at first.
+        world.run(20)  # Monitors may run ahead at first.
         assert measure(world, 10).added < BUDGET
 
 
-def test_a_gauge_that_is_only_a_little_too_dear_is_soon_held_to_the_budget():
+def test_a_gauge_that_is_only_a_little_too_expensive_is_soon_held_to_the_budget():
     with CoreWorld(SHORT_STEPS, "", True, nodes=1, ranks_per_core=1) as world:
         world.enter_context(watch(Boundary, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S / 2)))
         world.boot()

@@ -214,6 +214,6 @@ def test_a_trial_leaves_none_of_its_files_open():
     assert open_files() <= before
 
 
-def test_a_backlog_of_dear_commands_keeps_moving_after_the_healing():
+def test_a_backlog_of_expensive_commands_keeps_moving_after_the_healing():
     result = trial(7567)
     assert not result.kind, result.detail

@@ -16,11 +16,11 @@ import pytest
 
 import livesteer
 from livesteer import BadRequest, Incomplete, Overloaded
-from livesteer.budget.orders import OrdersPace
+from livesteer.budget.monitors import MonitorsPace
 from livesteer.gateway import track_store
 from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
-from livesteer.rank.orders import tracks as rank_tracks
+from livesteer.rank.monitors import tracks as rank_tracks
 from livesteer.tracks import sheet, windows
 from tests.simulator.toy import Toy
 from tests.simulator.trial import Trial, random_shape
@@ -260,7 +260,7 @@ def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, fitting):
         return args[-1]
 
     if fitting:
-        monkeypatch.setattr(OrdersPace, "settle", settle)
+        monkeypatch.setattr(MonitorsPace, "settle", settle)
     checked = resumed = lacking = exact = 0
     for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
         print("seed", seed)
@@ -317,7 +317,7 @@ def overheads(world, user):
     return [(world.run(0.5), user.call(lambda run: run.status()).overhead)[1] for _ in range(40)]
 
 
-def test_a_dear_track_keeps_every_reading_near_the_budget():
+def test_an_expensive_track_keeps_every_reading_near_the_budget():
     with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
         user = begin(world, ["peak"])
         world.run(20.0)
@@ -325,15 +325,17 @@ def test_a_dear_track_keeps_every_reading_near_the_budget():
         assert max([user.call(lambda run: run.status()).overhead, *overheads(world, user)]) < 0.055
 
 
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="journal/firm-orders.md: a track that is too dear is stopped")
-def test_a_dear_track_goes_on():
+@pytest.mark.xfail(
+    strict=True, raises=Incomplete, reason="journal/firm-orders.md: a track that is too expensive is stopped"
+)
+def test_an_expensive_track_goes_on():
     with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
         user = begin(world, ["peak"])
         world.run(20.0)
         read(user, "peak")
 
 
-def test_tracks_that_prove_too_dear_are_stopped_and_fit_once_the_budget_is_raised():
+def test_tracks_that_prove_too_expensive_are_stopped_and_fit_once_the_budget_is_raised():
     """On a nested mesh the ranks must meet at each step, which this solver's would otherwise never do."""
     with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
         user = begin(world, ["peak"])

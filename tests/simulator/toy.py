@@ -270,7 +270,7 @@ class Toy:
 
 
 class Knobbed(Toy):
-    """With parameters too, whose stock command needs no collective of its own."""
+    """With parameters too, whose built-in command needs no collective of its own."""
 
     def declare(self) -> None:
         super().declare()

@@ -9,10 +9,10 @@ import pytest
 
 from livesteer import Unavailable
 from livesteer.gateway import track_copies
-from livesteer.gateway.past.bearings import Bearings
+from livesteer.gateway.past.run_position import RunPosition
 from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks
-from livesteer.rank.orders import tracks as rank_tracks
+from livesteer.rank.monitors import tracks as rank_tracks
 from livesteer.tracks import finals, shares, windows
 from tests.past.ponds import end, leave_only_gateways, reach
 from tests.simulator.test_tracks import Sea, begin, check, define, read
@@ -225,7 +225,7 @@ def test_a_gateway_that_has_yet_to_hear_the_ranks_does_not_give_an_earlier_track
         user = begin(world, ["peak"])
         user.call(lambda run: run.forget("peak"))
         world.run(2)
-        with patch.object(Bearings, "note"):
+        with patch.object(RunPosition, "note"):
             (since,) = user.call(lambda run: define(run, ["peak"]))
             world.kill("gateway0")
         thaws = [world.freeze(it) for it in world.names if it != "gateway0"]

@@ -9,11 +9,11 @@ import livesteer
 from livesteer import Field
 from livesteer.model import params
 from livesteer.model.entries import TRACK, Command
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.rank.collectives.comm import Alone
-from livesteer.rank.orders import one_pass
-from livesteer.rank.orders.sampler import Sampler
-from livesteer.rank.orders.track import Track
+from livesteer.rank.monitors import one_pass
+from livesteer.rank.monitors.sampler import Sampler
+from livesteer.rank.monitors.track import Track
 from livesteer.tracks import windows
 
 SIDE, STEPS = 4, 7
@@ -25,7 +25,7 @@ def tracks_of(spec, window):
     for index, (field, how) in enumerate(ORDERS):
         args = params.check(spec, windows.params_of(spec), {"field": field, "how": how, **window})
         args = {"object": spec.name, "form": windows.form_of(spec), **args}
-        made.append(Track(Order(index, Command("", TRACK, args))))
+        made.append(Track(Monitor(index, Command("", TRACK, args))))
     return made
 
 

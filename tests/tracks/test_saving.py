@@ -90,16 +90,16 @@ def test_it_can_be_read_when_the_run_has_ended_and_its_ranks_are_gone(tmp_path):
     assert reply.to_xarray().x.values.tolist() == [0.25, 0.75, 1.25, 1.75]
 
 
-def test_one_whose_guess_is_too_dear_is_timed(tmp_path):
+def test_one_whose_guess_is_too_expensive_is_timed(tmp_path):
     """The guess is 25 ms a step, as if each sample had a cell of its own. They all share one."""
     with cluster_of(tmp_path) as cluster, cluster.connect(timeout=60) as run:
         run.set_budget(1.0)
         wait_until(lambda: (run.status().step or 0) > 300)
-        dear = "+".join([f"level ** 0.0{it}1" for it in range(20)])
+        expensive = "+".join([f"level ** 0.0{it}1" for it in range(20)])
 
         def define():
             with suppress(livesteer.Overloaded):  # A busy machine can spoil a timing, which is kept for 30 s.
-                return run["water"].track("dear", dear, region=(0, 0, 1 / 64, 1 / 64), shape=(250, 250))
+                return run["water"].track("expensive", expensive, region=(0, 0, 1 / 64, 1 / 64), shape=(250, 250))
 
         assert wait_until(define, 200).wait().status == "applied"
 

@@ -17,7 +17,7 @@ from tests.rank.objects.test_values import steered  # noqa: F401
 @pytest.mark.parametrize(("count", "ids"), [(5000, True), (1, False)])
 def test_an_entry_of_format_2_misses_the_ghosts_that_it_missed(count, ids, after_step, ghost):
     args = {"field": "u", "value": 1.0, "region": [0.0, 0.0, 0.5, 1.0], "ids": None}
-    body = codec.encode(Command("dots#0", "set", args, stock=True, after_step=after_step))
+    body = codec.encode(Command("dots#0", "set", args, builtin=True, after_step=after_step))
     script = Script("run", [Entry(1, body, chain(genesis("run"), body))], [0])
     steering = livesteer.Steering(Alone(), AttemptStart(script), LogSource(None, None), "node")
     dots, ghosts = steering.points("dots", domain=(0, 0, 1, 1), fields={"u": "m"}, ids=ids), np.arange(2 * count) % 2

@@ -13,7 +13,7 @@ from livesteer.model.pieces import make_pieces
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import Again, load_view
-from livesteer.views import batch, stock_views
+from livesteer.views import batch, builtin_views
 from livesteer.wire import codec
 
 HUGE = 1e30
@@ -218,7 +218,7 @@ def ask(nodes, view_name, silent=(), rounds=None, later=(), covers_known=True, *
     Each round's partial answers are added to `rounds`.
     """
     spec, rng = nodes[0].spec, np.random.default_rng(len(nodes))
-    path = view_name if ":" in view_name else stock_views(spec.kind)[view_name].path
+    path = view_name if ":" in view_name else builtin_views(spec.kind)[view_name].path
     result = Again(load_view(path).plan(spec, carried(args), len(nodes)))
     for number in range(6):
         plan, answers, hidden = result.plan, [], 0

@@ -10,7 +10,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.params import check
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import load_view
-from livesteer.views import basis, stock_views
+from livesteer.views import basis, builtin_views
 
 FIELDS = {"level": Field(), "wet": Field(dtype="bool")}
 SPECS = [
@@ -18,7 +18,7 @@ SPECS = [
     ObjectSpec("solid", "mesh", domain=(0, 0, 0, 4, 2, 1), cells=(8, 4, 2), fields=FIELDS),
     ObjectSpec("bare", "mesh", domain=(0, 0, 4, 2), cells=(8, 4)),
 ]
-VIEWS = [load_view(it.path) for it in stock_views("mesh").values() if "regions" not in it.params]
+VIEWS = [load_view(it.path) for it in builtin_views("mesh").values() if "regions" not in it.params]
 EDGES = [
     0,
     1,

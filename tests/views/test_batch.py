@@ -15,7 +15,7 @@ from livesteer.model.parts import ParametersPart
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.view import View, load_view
-from livesteer.views import batch, stock_views
+from livesteer.views import batch, builtin_views
 from tests.views.meshes import Cloud, Mesh, ask, on_nodes
 
 
@@ -28,7 +28,7 @@ class Count(View):
 
 
 def planned(spec, view, **args):
-    path = view if ":" in view else stock_views(spec.kind)[view].path
+    path = view if ":" in view else builtin_views(spec.kind)[view].path
     return path, load_view(path).plan(spec, args, 1)
 
 

@@ -1,4 +1,4 @@
-"""The stock commands against plain NumPy."""
+"""The built-in commands against plain NumPy."""
 
 import contextlib
 import copy
@@ -44,14 +44,14 @@ class Target(dict):
 
 
 def declared(spec):
-    return replace(spec, commands={name: command for name, (command, _) in commands.stock_commands(spec).items()})
+    return replace(spec, commands={name: command for name, (command, _) in commands.builtin_commands(spec).items()})
 
 
 def apply(spec, parts, name, upload=None, **args):
     """Returns each rank's target, and the pieces that it touched."""
     blob = None if upload is None else Blob("values", "", upload.dtype.str, upload.shape)
     wire, _ = commands.prepare(declared(spec), name, carried(args), [blob] if blob else [])
-    command, handler = commands.stock_commands(spec)[name]
+    command, handler = commands.builtin_commands(spec)[name]
     bound = params.bind(spec, command.params, carried(wire)) | ({} if upload is None else {"values": upload})
     targets = [Target(spec, part) for part in parts]
     return targets, [handler(target, **bound) for target in targets]

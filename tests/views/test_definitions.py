@@ -83,7 +83,7 @@ def test_a_bad_definition_is_refused(run):
     run["water"].define("long", "+".join("u" * 200)).wait()
     with pytest.raises(BadRequest, match="written out in full"):
         run["water"].define("longer", "long" + "+v" * 100)
-    assert np.allclose(*windows(run, "long", "200 * u"))  # which is dear enough to go to the agents
+    assert np.allclose(*windows(run, "long", "200 * u"))  # which is expensive enough to go to the agents
 
 
 def test_an_expression_can_be_gathered_and_saved(marsh, run, tmp_path):

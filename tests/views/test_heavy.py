@@ -54,7 +54,7 @@ def test_a_long_list_from_many_ranks_of_one_node_is_answered(start):
 
 
 @pytest.mark.parametrize("thought_quick", [False, True])
-def test_others_are_answered_while_a_stock_view_takes_long(start, tmp_path, thought_quick):
+def test_others_are_answered_while_a_builtin_view_takes_long(start, tmp_path, thought_quick):
     cluster = start()
     with cluster.connect(timeout=120) as run, cluster.connect(timeout=5) as other, ThreadPoolExecutor(1) as pool:
         wait_until(lambda: run["water"].probe("h", (0.5, 0.5)) and run.status().lane == "frames")

@@ -28,7 +28,7 @@ class Integral(View):
 
 
 def integrals(crs, by):
-    """By a solver's own view, and by the stock one."""
+    """By a solver's own view, and by the built-in one."""
     spec, parts = one_patch(np.arange(16.0).reshape(8, 2), (0, 0, 20, 80), crs=crs)
     view, nodes = load_view(f"{__name__}:Integral"), on_nodes(spec, parts, 1)
     args = codec.decode(codec.encode(view.plan(spec, {"by": by}, 1).args))
@@ -39,9 +39,9 @@ def integrals(crs, by):
 @pytest.mark.parametrize(
     ("crs", "by"), [("EPSG:27700", "cell_area"), ("EPSG:27700", "true_area"), ("EPSG:4326", "true_area")]
 )
-def test_a_sum_by_cells_areas_is_the_stock_sum(crs, by):
-    own, stock = integrals(crs, by)
-    assert own == pytest.approx(stock, rel=1e-12)
+def test_a_sum_by_cells_areas_is_the_builtin_sum(crs, by):
+    own, builtin = integrals(crs, by)
+    assert own == pytest.approx(builtin, rel=1e-12)
 
 
 def test_a_globe_gives_no_area_in_square_degrees():

@@ -178,7 +178,7 @@ def test_a_list_is_of_the_last_rounds_step_though_points_have_gone():
     assert (result["value"]["id"].tolist(), len(rounds)) == (after.ids[:40].tolist(), 3)
 
 
-def test_stock_views_never_sort_all_the_points(world):
+def test_builtin_views_never_sort_all_the_points(world):
     _, nodes = world
     ask(nodes, "max", field="squared", region=REGIONS[3])
     ask(nodes, "rows", limit=40)

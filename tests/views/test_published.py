@@ -11,7 +11,7 @@ from livesteer.model.stacks import interior
 from livesteer.model.view import load_view
 from livesteer.rank.objects import objects
 from livesteer.rank.publishing.publisher import Publisher
-from livesteer.views import batch, stock_views
+from livesteer.views import batch, builtin_views
 from livesteer.wire import tree
 from tests.views.meshes import FIELDS, Mesh, ask, on_nodes
 
@@ -103,7 +103,7 @@ def test_an_answer_is_withdrawn_if_one_ranks_buffers_were_reused(start, view):
     mesh = Mesh(1)
     node = start(mesh.spec, stacked_parts(mesh, 3), True)
     node.publish()
-    answerer, path = Answerer("node", node.frames), stock_views("mesh")[view].path
+    answerer, path = Answerer("node", node.frames), builtin_views("mesh")[view].path
     plan = load_view(path).plan(mesh.spec, dict(questions(mesh, "speed"))[view], 1)
     [key] = node.frames.frame(1, 1).keys
     asked = tree.Batch(1, 1, batch.pack(1, key, path, plan))

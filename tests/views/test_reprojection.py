@@ -100,7 +100,7 @@ def test_plain_geojson_that_cannot_be_placed_is_refused(system, domain, shape, m
 @pytest.mark.parametrize(("place", "shape"), [(GLOBE, box(-20, 0, 20, 10)), (UTM, box(-180, 52, 180, 90))])
 def test_no_array_is_stretched_over_a_region_that_was_cut_or_split(place, shape):
     spec = mesh(*place)
-    spec.commands.update({name: it[0] for name, it in commands.stock_commands(spec).items()})
+    spec.commands.update({name: it[0] for name, it in commands.builtin_commands(spec).items()})
     with pytest.raises(BadRequest, match="stretched"):
         commands.prepare(spec, "scatter", {"field": "f", "values": np.ones((2, 2)), "region": shape.__geo_interface__})
 
@@ -108,7 +108,7 @@ def test_no_array_is_stretched_over_a_region_that_was_cut_or_split(place, shape)
 def test_a_simulations_own_polygons_are_on_its_own_datum():
     spec, bay = mesh("EPSG:4277", (-3, 51, -2.8, 51.2)), box(-2.95, 51.05, -2.9, 51.1)
     spec.regions["bay"] = Region.parse(bay).to_wire()
-    spec.commands.update({name: it[0] for name, it in commands.stock_commands(spec).items()})
+    spec.commands.update({name: it[0] for name, it in commands.builtin_commands(spec).items()})
     by_default = params.check(spec, {"region": params.typed(Param(bay, type="region"))}, {})
     by_name = commands.prepare(spec, "scatter", {"field": "f", "values": np.ones((2, 2)), "region": "bay"})[0]
     assert [Region.from_wire(it["region"]).bounds for it in (by_default, by_name)] == [bay.bounds] * 2
@@ -137,7 +137,7 @@ def test_a_box_is_refused_if_it_would_miss_what_is_beyond_the_seam(kind, system)
 
 @pytest.mark.parametrize("view", [Sum(), Max()])
 @pytest.mark.parametrize(("west", "east"), [(-8, 2), (-30, -20), (350, 370)])
-def test_a_stock_view_with_plain_arguments_minds_the_seam(view, west, east):
+def test_a_builtin_view_with_plain_arguments_minds_the_seam(view, west, east):
     spec, args = mesh(*GLOBE), {"field": "f", "region": [west, 50, east, 59]}
     with pytest.raises(BadRequest, match="would miss"):
         view.plan(spec, args, 1)

@@ -15,7 +15,7 @@ from livesteer.model.geojson import VERTICES_MAX
 from livesteer.model.region import Point, Region
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.view import load_view
-from livesteer.views import describe, stock_views
+from livesteer.views import builtin_views, describe
 
 SQUARE = [[0, 0], [4, 0], [4, 4], [0, 4], [0, 0]]
 HOLE = [[1, 1], [2, 1], [2, 2], [1, 2], [1, 1]]
@@ -128,7 +128,7 @@ ZIGZAG = [[index, index % 2] for index in range(2000)] + [[2000, -1], [0, -1]]
 )
 def test_a_bad_query_is_refused_with_its_cause(view, args, cause):
     with pytest.raises(BadRequest, match=cause):
-        load_view(stock_views("mesh")[view].path).plan(SPEC, {"field": "level"} | args, 4)
+        load_view(builtin_views("mesh")[view].path).plan(SPEC, {"field": "level"} | args, 4)
 
 
 def test_a_handler_declares_its_parameters_by_its_signature():
@@ -189,4 +189,4 @@ def test_a_cover_maps_back_to_a_box():
 def test_a_long_line_asks_few_nodes():
     args = {"field": "level", "start": [0, 0], "end": [8, 4], "samples": 800}
     spec = ObjectSpec("water", "mesh", 0, SPEC.domain, (4096, 4096), fields=SPEC.fields)
-    assert load_view(stock_views("mesh")["line"].path).plan(spec, args, 1000).cover.bit_count() < 4096 // 12
+    assert load_view(builtin_views("mesh")["line"].path).plan(spec, args, 1000).cover.bit_count() < 4096 // 12

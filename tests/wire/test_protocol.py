@@ -21,7 +21,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api, codec, tree
 
 PINNED = Path(__file__).with_name("protocols.json")
-SHARED_MEMORY = ("board", "control", "head", "mailbox", "outbox", "receipts", "standing")
+SHARED_MEMORY = ("board", "control", "head", "mailbox", "outbox", "receipts", "persistent")
 
 
 def shape(kind: Any, seen: dict[str, Any]) -> Any:

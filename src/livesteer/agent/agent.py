@@ -12,16 +12,16 @@ from typing import Any
 from livesteer.agent.answers import Answerer, Later
 from livesteer.agent.backlog import Backlog
 from livesteer.agent.bulk.port import BulkPort
-from livesteer.agent.courier import Courier
+from livesteer.agent.fast_path import FastPath
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.listener import Listener
 from livesteer.agent.meter import Meter
+from livesteer.agent.persistent import NodePersistent
 from livesteer.agent.processes import count_running
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
 from livesteer.agent.slow_views import SlowViews
 from livesteer.agent.staging import Stager
-from livesteer.agent.standing import NodeStanding
 from livesteer.agent.tracks import offer_finals, read_band
 from livesteer.agent.wariness import Wariness
 from livesteer.budget.chime import Chime
@@ -44,7 +44,7 @@ _NOTE_S = 0.05  # On a spare core, batches are charged for this often, or at the
 _SLOW_THREADS = 4
 _WRITE_BYTES = 512 << 10  # So many take many packets anyway.
 _TICK_S_MIN = 0.2
-_EARLY_TICK_S = 0.25  # While the courier sends, a boundary that needs Python anyway takes a tick that is this near.
+_EARLY_TICK_S = 0.25  # While the fast path sends, a boundary that needs Python anyway takes a tick that is this near.
 _STALLED_TICK_S = 0.1  # Ranks that go on again may have nothing to ring for.
 logger = logging.getLogger(__name__)
 
@@ -79,8 +79,8 @@ class Agent:
         self._ranks = NodeRanks(self.folder.path, len(cluster.gateways))
         other_folders = [cluster.node_dir(node) for node in cluster.nodes if node != self.node]
         self.meter = Meter(self._ranks, cluster.shared_cores, other_folders)
-        self._standing = NodeStanding(self.folder.path, self._ranks)
-        self._courier = Courier(self._ranks, self.meter, self._rung)
+        self._persistent = NodePersistent(self.folder.path, self._ranks)
+        self._fast_path = FastPath(self._ranks, self.meter, self._rung)
         self._stager = Stager(self._box)
         self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
         self.answerer = Answerer(self.node, self.frames)
@@ -89,7 +89,7 @@ class Agent:
         self.answerer.services[finals.OFFERS] = partial(offer_finals, self.folder.path, self.frames)
         # The simulation's own views need not be safe in threads.
         self._own_views = SlowViews(self.answerer, self.meter, threads=1)
-        self._slow_stock_views = SlowViews(self.answerer, self.meter, _SLOW_THREADS)
+        self._slow_builtin_views = SlowViews(self.answerer, self.meter, _SLOW_THREADS)
         self._bulk = BulkPort(
             cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer, self._stager
         )
@@ -98,8 +98,8 @@ class Agent:
             cluster, self.node, self._parents, self._opened, self._receive, timings=self._reporter.timings
         )
         cluster.followers.append(self._follow_move)
-        self._loop.add_reader(self.folder.doorbell, self._courier.hear, self.folder.doorbell)
-        self._listener = Listener(self.folder.path, self._courier.hear, self._take_file)
+        self._loop.add_reader(self.folder.doorbell, self._fast_path.hear, self.folder.doorbell)
+        self._listener = Listener(self.folder.path, self._fast_path.hear, self._take_file)
         self.frames.scan()
         if not self.frames.readers:  # Ranks that hang can't hand their files over.
             with contextlib.suppress(OSError):
@@ -131,7 +131,7 @@ class Agent:
         self._offer()
         self._reporter.forget()
         self._ranks.note_new_way()
-        self._courier.take_over(link)
+        self._fast_path.take_over(link)
         self._look()
 
     def _offer(self) -> None:
@@ -143,7 +143,7 @@ class Agent:
         """That rank has moved to a new board and outbox."""
         self.frames.take(name, fd)
         self._ranks.close()
-        self._courier.stop_staging()
+        self._fast_path.stop_staging()
         self._look()
 
     def _rebuild_folder(self) -> None:
@@ -153,21 +153,21 @@ class Agent:
             self.folder.reopen()
             self.folder.sign("agent")
         finally:
-            self._loop.add_reader(self.folder.doorbell, self._courier.hear, self.folder.doorbell)
+            self._loop.add_reader(self.folder.doorbell, self._fast_path.hear, self.folder.doorbell)
         self._listener.close()
-        self._listener = Listener(self.folder.path, self._courier.hear, self._take_file)
+        self._listener = Listener(self.folder.path, self._fast_path.hear, self._take_file)
         self._box.reopen(self.folder.path)
         self._stager.forget()
         self._wanted = None
         logger.warning("%s had been removed, as by systemd's RemoveIPC, and has been made again", self.folder.path)
 
     def _rung(self, newcomer: bool) -> None:
-        """After a boundary that the courier could not see to."""
+        """After a boundary that the fast path could not see to."""
         if newcomer:
             self.frames.scan()
         if self._reporter.stall:
             self._reporter.watch(self._loop.time(), self._bulk.problem)
-        if self._loop.time() < self._ticks_from - _EARLY_TICK_S * self._courier.is_sending:
+        if self._loop.time() < self._ticks_from - _EARLY_TICK_S * self._fast_path.is_sending:
             return self._look(is_rung=True)
         self._timer.cancel()  # This saves a wake, and a message.
         self._tick(is_rung=True)
@@ -203,9 +203,9 @@ class Agent:
         """Catch up with the ranks."""
         frames = self.frames
         ranks = self._ranks
-        courier = self._courier
-        is_usual = courier.has_usual_answers()
-        courier.stop_sending()
+        fast_path = self._fast_path
+        is_usual = fast_path.has_usual_answers()
+        fast_path.stop_sending()
         if not frames.readers:
             return
         if self._unnoted:
@@ -218,7 +218,7 @@ class Agent:
             self._listener.forget_ranks()
             self.meter.place(frames.readers)
             self._show_budget()
-            courier.stop_staging()
+            fast_path.stop_staging()
             is_usual = False
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
@@ -227,11 +227,11 @@ class Agent:
             if message.serial == tree.TURN:
                 self._backlog.keep(message, frames.readers[0].ints[control.SIZE])
         if is_usual or answers:
-            courier.note_words(frames.readers)
+            fast_path.note_words(frames.readers)
         if (is_usual or answers) and ranks.board:
-            ranks.board.ints[board.WARY] = self._wariness.hear(answers, courier.take_count())
+            ranks.board.ints[board.WARY] = self._wariness.hear(answers, fast_path.take_count())
         if not self._speak(answers, is_usual, in_full):
-            courier.stop_sending()
+            fast_path.stop_sending()
             self._look(in_full)
         elif is_usual or any([it.serial != tree.TURN for it in answers]):
             self.meter.charge()
@@ -239,7 +239,7 @@ class Agent:
             self.meter.charge_reports()
 
     def _speak(self, answers: list[tree.Answers], is_usual: bool, in_full: bool) -> bool:
-        """Say all in one write, unless it is large. The courier adds usual answers. False if it needs another look."""
+        """Say all in one write, unless it is large, with the fast path's answers. False if it needs another look."""
         if not (link := self._uplink.link):
             self._ranks.catalogue()  # The backlog's answers can be read only by the declarations of their time.
             self._want()
@@ -255,8 +255,8 @@ class Agent:
                     self.meter.charge()  # This may move the agent, so that no one core pays for all of the messages.
                 send_up(link, message)
             if (is_usual or answers) and reported and not self._reporter.stall:
-                self._courier.send_until(self._ticks_from)
-            return self._courier.send_now() if is_usual else reported
+                self._fast_path.send_until(self._ticks_from)
+            return self._fast_path.send_now() if is_usual else reported
         finally:
             link.corked = False
             link.flush()
@@ -276,7 +276,7 @@ class Agent:
     def _receive(self, link: Link, message: Any) -> None:
         if type(message) is tree.Batch:
             return self._take_batch(link, message)
-        self._courier.await_look()
+        self._fast_path.await_look()
         if isinstance(message, tree.Entries):
             self._take_entries(message)
         elif isinstance(message, tree.Keep) and message.each_step:
@@ -289,7 +289,7 @@ class Agent:
                 self._ranks.board.ints[board.CALLS] += 1
                 self._ranks.note_watched()
         elif isinstance(message, tree.Stand):
-            self._standing.take(message)
+            self._persistent.take(message)
         elif isinstance(message, tree.Recall):
             self._recall(link, message)
         elif isinstance(message, Rewind):
@@ -337,9 +337,9 @@ class Agent:
             if ranks.board and batch.attempt == ranks.attempt:
                 ranks.board.stage(batch.gateway, batch.number, batch.questions, batch.cost_s)
                 ranks.note_watched()
-                self._courier.stage_like(batch, ranks.board)
+                self._fast_path.stage_like(batch, ranks.board)
             return  # The batch's cost is charged with the boundary's.
-        self._courier.await_look()
+        self._fast_path.await_look()
         if batch.pin and (batch.pin == tree.LEASED or batch.ask or batch.wanted_s):  # The last two may have to queue.
             self.answerer.pin(batch)
         if batch.ask.view in self.answerer.services if batch.ask else not batch.wanted_s:
@@ -349,7 +349,7 @@ class Agent:
             except Later as later:
                 later.work.add_done_callback(partial(self._resume, link, batch, later))
         else:
-            (self._own_views if batch.ask else self._slow_stock_views).take(link, batch)
+            (self._own_views if batch.ask else self._slow_builtin_views).take(link, batch)
         if batch.serial == tree.NODE:
             self.meter.charge()
         elif self.meter.shared or link.heard_at > self._noted_at + _NOTE_S:

@@ -64,20 +64,20 @@ class Inventory:
 class NodeFrame:
     """It covers the ranks whose frames could be read, which need not be all of the node's.
 
-    `fleeting` is whether some of it is read in place, and will be lost when the solver next writes. If the ranks'
+    `in_place` is whether some of it is read in place, and will be lost when the solver next writes. If the ranks'
     words show that nothing but values has changed, only the first rank's frame is read until a query needs another.
     """
 
     __slots__ = (
-        *("_holder", "_latest", "_pieces", "by_rank", "fleeting", "inventory", "keys"),
+        *("_holder", "_latest", "_pieces", "by_rank", "in_place", "inventory", "keys"),
         *("mark", "ranks", "reads", "specs"),
     )
 
-    def __init__(self, frames: list[RankFrame], fleeting: bool, inventory: Inventory, latest: dict[str, Any]) -> None:
+    def __init__(self, frames: list[RankFrame], in_place: bool, inventory: Inventory, latest: dict[str, Any]) -> None:
         first = frames[0]
         self.mark = tree.Mark(first.serial, first.step, first.time, first.index, first.ordinal)
         self.by_rank = RankFrames(frames, inventory.readers)
-        self.fleeting = fleeting
+        self.in_place = in_place
         self.inventory = inventory
         self.reads = Reads()
         self.ranks = inventory.ranks
@@ -97,7 +97,7 @@ class NodeFrame:
         frames = self.frames
         for frame in frames:
             frame.read_head()
-        return NodeFrame(frames, self.fleeting, self.inventory, {})
+        return NodeFrame(frames, self.in_place, self.inventory, {})
 
     def pieces(self, key: str) -> Any:
         """The object's pieces on this node, or None if no rank here has the object."""
@@ -240,7 +240,7 @@ class NodeFrames:
             return None
         if not (first := self.readers[0].frame(serial)):
             return None
-        return NodeFrame([first], last.fleeting, last.inventory, self._latest)
+        return NodeFrame([first], last.in_place, last.inventory, self._latest)
 
     def _read(self, serial: int) -> NodeFrame | None:
         frames = [frame for reader in self.readers if (frame := reader.frame(serial))]
@@ -249,7 +249,7 @@ class NodeFrames:
         frames = [frame for frame in frames if tree.is_one_step(frame, frames[0])]
         if [frame.contents for frame in frames] != self._inventory.contents:
             self._inventory = Inventory(frames)
-        return NodeFrame(frames, any([frame.fleeting for frame in frames]), self._inventory, self._latest)
+        return NodeFrame(frames, any([frame.in_place for frame in frames]), self._inventory, self._latest)
 
     def discard(self, frame: NodeFrame) -> None:
         """Forget a frame that was partly overwritten. Its other fields may still be good."""
@@ -264,7 +264,7 @@ class NodeFrames:
             inventory.counts = {asked_as: self._routing[key][2] for asked_as, key in frame.keys.items()}
             inventory.areas = {asked_as: self._routing[key][3] for asked_as, key in frame.keys.items()}
         return tree.Summary(
-            frame.mark, frame.ranks, inventory.covers, inventory.counts, not frame.fleeting, inventory.areas
+            frame.mark, frame.ranks, inventory.covers, inventory.counts, not frame.in_place, inventory.areas
         )
 
     def _route(self, frame: NodeFrame) -> None:

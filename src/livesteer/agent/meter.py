@@ -92,7 +92,7 @@ class Meter:
         return cost_s
 
     def terms(self) -> tuple[dict[str, float], float, dict[int, int]]:
-        """For the courier to charge as `charge` does: the calling thread's record, its share, and each core's word."""
+        """What the fast path needs to charge as `charge` does: this thread's record and share, and the cores' words."""
         words = {core: cores.row_of(core) + AGENT for core in self._ranks_cores} if self.shared else {}
         return vars(self._thread), 0.0 if self.free else 1.0 if self.shared else SPARE_SHARE, words
 

@@ -73,7 +73,7 @@ class _ByPart(dict[int, Any]):
 
 
 class PublishedMesh(MeshPieces):
-    """The stock views need only each field's arrays. Parts are made on demand."""
+    """The built-in views need only each field's arrays. Parts are made on demand."""
 
     def __init__(
         self, spec: ObjectSpec, holders: Holders, frames: RankFrames, reads: Reads, mark: tree.Mark, previous: Any

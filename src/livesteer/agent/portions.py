@@ -17,7 +17,7 @@ WHOLE_BYTES_MAX = 4 * _PORTION_BYTES
 
 
 def in_portions(messages: list[tree.Answers], board: Board) -> list[tree.Answers]:
-    """Each message has one buffer from `join`. Gateways take turns, and standing questions go last."""
+    """Each message has one buffer from `join`. Gateways take turns, and persistent questions go last."""
     if all([len(it.records[0]) <= WHOLE_BYTES_MAX for it in messages]):
         return messages
     turns: list[tuple[int, float, tree.Answers]] = []

@@ -51,7 +51,7 @@ class NodeRanks:
             self.attempt = attempt
             self._catalogue = Catalogue()
             self._catalogue_word = 0
-            for kind in ("board", "outbox", "objects", "standing"):
+            for kind in ("board", "outbox", "objects", "persistent"):
                 for path in self._folder.glob(f"{kind}-*"):
                     if int(path.name.split("-")[1]) < attempt:
                         path.unlink(missing_ok=True)
@@ -153,7 +153,7 @@ class NodeRanks:
             mark = tree.Mark(tree.BOUNDARY, step, time, index, ordinal)
             members = _packed(ranks)
             records = [memoryview(batches.join(batches.fit(buffers)))]
-            serial = tree.TURN if gateway == tree.EVERY_GATEWAY else tree.STANDING if asked[0] < 0 else tree.BOUNDARY
+            serial = tree.TURN if gateway == tree.EVERY_GATEWAY else tree.PERSISTENT if asked[0] < 0 else tree.BOUNDARY
             messages.append(
                 tree.Answers(gateway, self.attempt, serial, asked, answered, members, records, mark, allowance)
             )

@@ -4,9 +4,9 @@ A boundary answers the newest batch that any node had when it voted, since the o
 that they answer. So a node that finishes its step early closes no boundary. But one behind a slow link would lack every
 batch. It becomes *wary*: boundaries then answer only what it had too.
 
-That is dear, since one early node then closes every boundary for all. A node that lacks only a step's last batches has
-lost a race that some node of hundreds always does. Their queries are asked again, and are answered as soon as if the
-ballot had left them out. So that counts as a miss only if it keeps happening.
+That is expensive, since one early node then closes every boundary for all. A node that lacks only a step's last batches
+has lost a race that some node of hundreds always does. Their queries are asked again, and are answered as soon as if
+the ballot had left them out. So that counts as a miss only if it keeps happening.
 """
 
 from __future__ import annotations
@@ -32,7 +32,7 @@ class Wariness:
 
     def hear(self, answers: list[tree.Answers], usual: int) -> bool:
         """Take what the ranks have just left, after so many `usual` boundaries, and say whether the node is wary."""
-        batches = [it for it in answers if it.serial == tree.BOUNDARY]  # Standing questions can't be missed.
+        batches = [it for it in answers if it.serial == tree.BOUNDARY]  # Persistent questions can't be missed.
         self._boundaries = now = self._boundaries + usual + bool(batches)
         spans = [it.answered for it in batches if it.answered[1] < it.asked[1]]
         if usual or (batches and not spans):

@@ -55,7 +55,7 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
             for it in scalars:
                 it.fetch()
 
-        steering._boundary.before_standing_frame = refresh
+        steering._boundary.before_paused_frame = refresh
         for step in itertools.count(1):
             began = time.monotonic()
             for _ in range(updates):

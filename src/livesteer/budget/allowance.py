@@ -35,8 +35,8 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     # How many steps apart the ranks answer, and how many after they have voted on what to answer.
     answer_steps: int = 1
     lag_steps: int = 0
-    # True while the ranks lose so much by meeting for commands that every command counts as dear.
-    dear_meetings: bool = False
+    # True while the ranks lose so much by meeting for commands that every command counts as expensive.
+    expensive_meetings: bool = False
     # True while the ranks are slowing a backlog of acked commands, behind which any further one would have to wait.
     backlogged: bool = False
 

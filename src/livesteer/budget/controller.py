@@ -2,7 +2,7 @@
 
 Steering aims at a target a little under the budget. Upkeep and fresh frames come off that first, since no request can
 be refused to save them. What is left goes to quick queries, then commands, then background work, but the last two each
-have a floor. So a dear command or a slow view takes no more than its floor from other people's queries. Only
+have a floor. So an expensive command or a slow view takes no more than its floor from other people's queries. Only
 scheduled actions take more, since they can't wait.
 
 A gateway knows what it admits only in the seconds that answers report, and one of those can cost the step nothing, or
@@ -22,7 +22,7 @@ from __future__ import annotations
 from itertools import repeat
 
 from livesteer.budget.allowance import Allowance
-from livesteer.budget.orders import OrdersPace
+from livesteer.budget.monitors import MonitorsPace
 from livesteer.budget.reading import Reading, Signals, Spent
 
 # The margin is for what no clock shows, such as the solver's caches going cold, and its reduction being wider.
@@ -31,7 +31,7 @@ UNSEEN_S = 2e-5  # comes off the target for each ballot, down to the next share 
 TARGET_MIN = 0.8
 COMMANDS_TARGET = 0.8  # at most, for a storm of commands, since their reductions also leave ranks out of step
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
-COMMANDS_FLOOR = 1 / 3  # of what would be left with no orders, or of half the target if that is more
+COMMANDS_FLOOR = 1 / 3  # of what would be left with no monitors, or of half the target if that is more
 _BESIDE_COMMANDS_MIN = 1 / 12  # of the target is left for other requests, while commands take that floor
 BACKGROUND_FLOOR = 1 / 6
 _BULK_FLOOR = 0.25  # of what threads may take, so that slow views never stop a gather
@@ -73,7 +73,7 @@ def _faded(before: Spent, kept: float, more: Spent) -> Spent:
 
 
 class _Leaps:
-    """The time by which one kind of work has been dearer than usual. A leap that comes alone is a hiccup."""
+    """The time by which one kind of work has been costlier than usual. A leap that comes alone is a hiccup."""
 
     def __init__(self) -> None:
         self._recent_s = self._excused_s = 0.0
@@ -97,7 +97,7 @@ class Controller:
         self.recent = Spent()
         self.pressure = 0.0
         self.savings = 0.0  # what queries have in hand, as a part of the most; negative while they owe
-        self.orders = OrdersPace()
+        self.orders = MonitorsPace()
         self._last_cut = 1.0  # the factor by which the rate fell in the last period
         # What gateways have lately admitted for the ranks to answer, and what that has taken. Both fade.
         self._admitted_s = self._answering_s = 0.0
@@ -196,7 +196,7 @@ class Controller:
     def _ranks_rate(self, before: float, resting: float, usual_aim: float, aim: float, signals: Signals) -> float:
         """It goes by what gateways have admitted, since their savings hide a cut for a second or two.
 
-        Boundaries have a fixed cost, so fewer queries each seem dearer. That brings on a further cut only if
+        Boundaries have a fixed cost, so fewer queries each seem costlier. That brings on a further cut only if
         a flood's debt would otherwise stay.
         """
         fitting = max(self._admitted_s / self._answering_s, self._admitted_s / self._recent_s / _FALL_MAX / usual_aim)

@@ -1,7 +1,7 @@
 """Who answers queries: the agents, from a frame at every step, or the ranks, between steps.
 
 Frames give far shorter waits, so they are kept whenever they fit. What they cost is known only while they are kept.
-So after they have proved too dear, the ranks answer for a while before trying again, and twice as long each time.
+So after they have proved too expensive, the ranks answer for a while before trying again, and twice as long each time.
 It is pure, and every rank holds an equal copy. See journal/frames-every-step.md.
 """
 
@@ -25,7 +25,7 @@ class LaneChoice:
     def __init__(self) -> None:
         self.keeps_frames = True
         self._crowded = False  # The agents took too much of the ranks' cores, and the load has not eased.
-        self._too_dear_s = 0.0  # For how long frames have been.
+        self._too_expensive_s = 0.0  # For how long frames have been.
         self._rest_s = 0.0  # Until they may be tried again.
         self._next_rest_s = _REST_S_MIN
         self._acted_s = RECENT_S  # Since scheduled actions, which can't wait, last took more than the frames.
@@ -55,13 +55,13 @@ class LaneChoice:
         crowded = reading.signals.sharing and controller.pressure > 1 and in_lane > FRAMES_SHARE
         is_needed = controller.orders.needs_frames_time or (self._acted_s < RECENT_S and sum(recent) > budget)
         if share <= _HYSTERESIS * FRAMES_SHARE and not (crowded or is_needed):
-            self._too_dear_s = max(self._too_dear_s - reading.elapsed_s / 4, 0.0)
+            self._too_expensive_s = max(self._too_expensive_s - reading.elapsed_s / 4, 0.0)
             self._next_rest_s = max(self._next_rest_s - reading.elapsed_s / 4, _REST_S_MIN)
             return
-        self._too_dear_s += reading.elapsed_s
-        if self._too_dear_s > _PATIENCE_S or share > 1:
+        self._too_expensive_s += reading.elapsed_s
+        if self._too_expensive_s > _PATIENCE_S or share > 1:
             self.keeps_frames = False
             self._crowded = crowded
-            self._too_dear_s = 0.0
+            self._too_expensive_s = 0.0
             self._rest_s = self._next_rest_s
             self._next_rest_s = min(2 * self._next_rest_s, _REST_S_MAX)

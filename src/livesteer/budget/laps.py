@@ -6,9 +6,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from livesteer.budget import clock
-from livesteer.budget.orders import OrdersPace
+from livesteer.budget.monitors import MonitorsPace
 
-RECORDS = 0  # stands in place of an order's index, for all the work that leaving a step out would save
+RECORDS = 0  # stands in place of a monitor's index, for all the work that leaving a step out would save
 _TICK_S = 1e-9  # Work that is too quick for the clock still has a part.
 
 
@@ -26,7 +26,7 @@ class Laps:
         self._at = clock.now_s()
 
     def end(self, index: int) -> None:
-        """The time since the last lap was that order's. Work that several share goes to the oldest."""
+        """The time since the last lap was that monitor's. Work that several share goes to the oldest."""
         before, self._at = self._at, clock.now_s()
         lap_s = self._at - before + _TICK_S
         if index == RECORDS:
@@ -46,6 +46,6 @@ class Laps:
         return votes
 
     @staticmethod
-    def count(votes: Sequence[float], pace: OrdersPace) -> None:
+    def count(votes: Sequence[float], pace: MonitorsPace) -> None:
         records_s, firm_s, pace.is_commanded = -votes[0], -votes[1], bool(votes[2])
         pace.records_part = records_s / (records_s + firm_s) if firm_s else 1.0

@@ -2,8 +2,8 @@
 
 A meeting costs the same for one command as for twenty. Holding commands back at the gateways would let them through one
 at a time, each with a meeting of its own. So the ranks let them gather, and nobody is billed for what that pays.
-An acked command must not wait long, though. Where that would take too long a gap, meetings are *dear*: they go on the
-users' bills, and gateways hold back the commands of whoever owes for them.
+An acked command must not wait long, though. Where that would take too long a gap, meetings are *expensive*: they go on
+the users' bills, and gateways hold back the commands of whoever owes for them.
 
 If the solver has a barrier now and then, part of the loss shows only there, where no clock of ours sees it. So gaps go
 by the most that may have been lost, and refusals only by what is known.
@@ -28,7 +28,7 @@ class Meetings:
 
     def __init__(self) -> None:
         self.gap_s = 0.0  # from one batch to the next
-        self.are_dear = False
+        self.are_expensive = False
         self.unbilled_s = 0.0  # of what the last period's meetings have lost
         self.work_rate = 0.0  # the share of step time that they leave for the commands themselves
         self._debt_s = self._debt_s_max = 0.0  # by the loss that is seen, and by the most that there may have been
@@ -48,8 +48,8 @@ class Meetings:
         self._debt_s = min(max(self._debt_s + reading.met_s - earned_s, 0.0), _DEBT_S_MAX * budget)
         self._debt_s_max = min(max(self._debt_s_max + self._most_lost_s(reading) - earned_s, 0.0), 2 * spaced_s)
         self.gap_s = min((max(self._debt_s, self._debt_s_max, credit_s) - credit_s) / (_GAPS_TO_PAY * rate), GAP_S_MAX)
-        self.are_dear = self._debt_s > spaced_s
-        self.unbilled_s = 0.0 if self.are_dear else reading.met_s
+        self.are_expensive = self._debt_s > spaced_s
+        self.unbilled_s = 0.0 if self.are_expensive else reading.met_s
 
         kept = RECENT_S / (RECENT_S + reading.elapsed_s)
         now = own_s, max(reading.spent.commands - reading.met_s, 0.0), self.unbilled_s

@@ -48,7 +48,7 @@ class Rhythm:
         self.answer_steps = 1  # how many steps apart the ranks answer, at least
         self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
-        self.backlog_steps = 1.0  # and for those of a backlog of dear ones
+        self.backlog_steps = 1.0  # and for those of a backlog of expensive ones
         self.slows_backlog = False
         self.meetings = Meetings()
         self._lane = LaneChoice()

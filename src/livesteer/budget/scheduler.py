@@ -6,7 +6,7 @@ go on the asker's own account, in one of three ledgers, and time pays the accoun
 
 - Prompt work is paid off first. `Ledger`'s rule says who may ask for more.
 - Patient work, such as a subscription's, has a ledger of its own with the same rule. It is paid from what is left.
-- Dear work is also paid from what is left. It holds back only the same user's next dear request.
+- Expensive work is also paid from what is left. It holds back only the same user's next expensive request.
 
 The last two each get a sixth of the income even while prompt work could use it all.
 
@@ -26,15 +26,15 @@ from livesteer.budget.allowance import Allowance
 from livesteer.budget.ledger import Ledger
 from livesteer.budget.weights import Weights
 
-# A request is dear if it takes longer than this, or more than a second's income.
-DEAR_S = 0.02
-# Those who owe for dear work may ask for more while each owes less than an equal part of that ledger's depth. Others
-# may until more than this many users owe the whole depth, or many owe as much between them.
+# A request is expensive if it takes longer than this, or more than a second's income.
+EXPENSIVE_S = 0.02
+# Those who owe for expensive work may ask for more while each owes less than an equal part of that ledger's depth.
+# Others may until more than this many users owe the whole depth, or many owe as much between them.
 _DEEP_DEBTORS_MAX = 3
 _FLOOR = 1 / 6
 _ROUND_S = 0.5  # Users' parts of the work are compared this often.
 _HOG_S_MIN = _ROUND_S / 16  # of income. At the resting rate, that is a quarter of the budget.
-_OVERDRAFT = 0.1  # of a ledger's depth. What requests prove to cost beyond it is owed as dear work.
+_OVERDRAFT = 0.1  # of a ledger's depth. What requests prove to cost beyond it is owed as expensive work.
 _BORROWED_S_MAX = 1.0  # of income, by all users together
 _REPAYING = 1 / 12  # of a user's income, so that the crowd's waits hardly grow
 
@@ -42,14 +42,14 @@ _REPAYING = 1 / 12  # of a user's income, so that the crowd's waits hardly grow
 class Tier(Enum):
     PROMPT = auto()
     PATIENT = auto()
-    DEAR = auto()
+    EXPENSIVE = auto()
     # It has to wait for the first of its kind to be measured.
     UNTIMED = auto()
 
     __hash__ = object.__hash__  # Enum's own is in Python, and each query would call it a dozen times.
 
 
-PROMPT, PATIENT, DEAR, UNTIMED = Tier
+PROMPT, PATIENT, EXPENSIVE, UNTIMED = Tier
 
 
 class Job(Struct, eq=False, gc=False):
@@ -61,32 +61,32 @@ class Job(Struct, eq=False, gc=False):
     guess_s: float
     # The guess may be wrong by any factor, so only one of the kind goes at a time until it has been measured.
     opaque: bool = False
-    # A first call may import or compile. If it was dear but took less than this, one more goes whatever the debt.
+    # A first call may import or compile. If it was expensive but took less than this, one more goes whatever the debt.
     warm_up_s: float = 0.0
-    # Its cost may leap with its arguments. If a cheap kind proves dear, one more goes whatever its user then owes.
+    # Its cost may leap with its arguments. If a cheap kind proves expensive, one more goes whatever its user then owes.
     may_leap: bool = False
-    # It is the second try of a request whose first has been charged as dear, and so is not held back for that.
+    # It is the second try of a request whose first has been charged as expensive, and so is not held back for that.
     is_retry: bool = False
     # Its connection is a newcomer, or asks for little, beside its user's crowd.
     may_borrow: bool = False
-    # The ledger for it, unless it proves to be dear.
+    # The ledger for it, unless it proves to be expensive.
     least_tier: Tier = PROMPT
     # `Scheduler.weigh` sets the rest.
     tier: Tier = PROMPT
     timed: bool = False
     cost_s: float = 0.0  # its weight, and later what it has been charged
     rate: float = 1.0
-    dear_rate: float = 1.0
-    dear_pace: float = 0.0  # when that was the rate
+    expensive_rate: float = 1.0
+    expensive_pace: float = 0.0  # when that was the rate
 
 
 class Scheduler:
-    def __init__(self, depth_s: float, dear_depth_s: float) -> None:
+    def __init__(self, depth_s: float, expensive_depth_s: float) -> None:
         self.weights = Weights()
-        self._dear = Ledger(dear_depth_s)
-        self._ledgers = {PROMPT: Ledger(depth_s), PATIENT: Ledger(depth_s), DEAR: self._dear}
+        self._expensive = Ledger(expensive_depth_s)
+        self._ledgers = {PROMPT: Ledger(depth_s), PATIENT: Ledger(depth_s), EXPENSIVE: self._expensive}
         self._on_trial: dict[Hashable, Job] = {}  # by kind
-        self._dear_pace = 0.0
+        self._expensive_pace = 0.0
         self._borrowed_s: dict[Hashable, float] = {}  # by user, from a refusal until they owe nothing
         self._let_in_s: defaultdict[Hashable, float] = defaultdict(float)  # by user, in this round
         self._round_s = 0.0
@@ -104,39 +104,39 @@ class Scheduler:
         """Whether one user has had most of the last work, or is the cause of a shortage, while another has little."""
         return self._was_hogged or (self.is_short and _is_uneven(self._ledgers[PROMPT].users.values(), 1 / 3))
 
-    def earn(self, income_s: float, dear_pace: float) -> None:
-        """Dear debts last long, so they follow `dear_pace`, to which the rate for them is proportional."""
-        prompt, patient, dear = self._ledgers.values()
-        if dear_pace and dear_pace != self._dear_pace:
-            for user, owed_s in list(dear.users.items()) if self._dear_pace else ():
-                dear.add(user, None, owed_s * (self._dear_pace / dear_pace - 1))
-            self._dear_pace = dear_pace
+    def earn(self, income_s: float, expensive_pace: float) -> None:
+        """Expensive debts last long, so they follow `expensive_pace`, to which the rate for them is proportional."""
+        prompt, patient, expensive = self._ledgers.values()
+        if expensive_pace and expensive_pace != self._expensive_pace:
+            for user, owed_s in list(expensive.users.items()) if self._expensive_pace else ():
+                expensive.add(user, None, owed_s * (self._expensive_pace / expensive_pace - 1))
+            self._expensive_pace = expensive_pace
         self._round_s += income_s
         if self._round_s > _ROUND_S:
             self._end_round()
         if self._borrowed_s:
             self._repay(income_s)
         floor_s = _FLOOR * income_s
-        left_s = income_s - 2 * floor_s + patient.pay(floor_s) + dear.pay(floor_s)
-        dear.pay(patient.pay(prompt.pay(left_s)))
+        left_s = income_s - 2 * floor_s + patient.pay(floor_s) + expensive.pay(floor_s)
+        expensive.pay(patient.pay(prompt.pay(left_s)))
 
-    def weigh(self, job: Job, rate: float, dear_rate: float) -> None:
+    def weigh(self, job: Job, rate: float, expensive_rate: float) -> None:
         """Call it before `admit`. The rates are the seconds of such work that a second of income pays for."""
         weight_s = self.weights.get(job.kind, job.guess_s)
         job.timed = weight_s is not None
         job.cost_s = job.guess_s if weight_s is None else weight_s
         job.rate = rate
-        job.dear_rate = dear_rate
-        job.dear_pace = self._dear_pace
+        job.expensive_rate = expensive_rate
+        job.expensive_pace = self._expensive_pace
         if job.opaque and not job.timed and job.kind in self._on_trial:
             job.tier = UNTIMED
         else:
-            job.tier = DEAR if _is_dear(job, job.cost_s) else job.least_tier
+            job.tier = EXPENSIVE if _is_expensive(job, job.cost_s) else job.least_tier
 
     def has_room(self, job: Job, on_new_connection: bool = False) -> bool:
         if job.tier is UNTIMED:
             return False
-        if job.tier is DEAR:
+        if job.tier is EXPENSIVE:
             return self.wait_s(job) == 0
         ledger = self._ledgers[job.tier]
         if on_new_connection:
@@ -156,22 +156,22 @@ class Scheduler:
 
     def wait_s(self, job: Job) -> float:
         """The least time until there is room for it."""
-        if job.tier is DEAR:
+        if job.tier is EXPENSIVE:
             excused = job.cost_s < job.warm_up_s and self.weights.deserves_retry(job.kind, job.guess_s)
             if excused or job.is_retry:
                 return 0.0
-            return self.dear_wait_s(None if self.weights.is_in_doubt(job.kind, job.guess_s) else job.user)
+            return self.expensive_wait_s(None if self.weights.is_in_doubt(job.kind, job.guess_s) else job.user)
         return 0.0 if job.tier is UNTIMED else max(-self._ledgers[job.tier].room(job.user, job.connection), 0.0)
 
-    def dear_wait_s(self, user: Hashable) -> float:
-        users, depth_s = self._dear.users, self._dear.depth
+    def expensive_wait_s(self, user: Hashable) -> float:
+        users, depth_s = self._expensive.users, self._expensive.depth
         own_s = users[user] - depth_s / len(users) if user in users else 0.0
         all_s = sum([min(it, depth_s) for it in users.values()]) - _DEEP_DEBTORS_MAX * depth_s
         return max(own_s, all_s, 0.0)
 
     def held_back(self) -> dict[Hashable, float]:
-        """The users whose next dear request has to wait, and for how long at least."""
-        return {user: wait_s for user in self._dear.users if (wait_s := self.dear_wait_s(user))}
+        """The users whose next expensive request has to wait, and for how long at least."""
+        return {user: wait_s for user in self._expensive.users if (wait_s := self.expensive_wait_s(user))}
 
     def admit(self, job: Job) -> None:
         """Charge its weight. Call it only if it `has_room`, or if there is reason to let it in all the same."""
@@ -180,7 +180,7 @@ class Scheduler:
         else:
             self._charge(job, job.cost_s)
         self._let_in_s[job.user] += job.cost_s / job.rate
-        if job.tier is DEAR and not self._repeats_leap(job):
+        if job.tier is EXPENSIVE and not self._repeats_leap(job):
             self.weights.note_retry(job.kind, job.guess_s)
         if job.opaque and not job.timed:
             self._on_trial[job.kind] = job
@@ -199,8 +199,8 @@ class Scheduler:
             self.weights.learn(job.kind, job.guess_s, cost_s, at_once=job.opaque)
             if is_in_doubt:
                 self.weights.note_leap(job.kind, job.guess_s)
-        if cost_s > job.cost_s and (_is_dear(job, cost_s) or self._is_overdrawn(job)):
-            job.tier = DEAR  # A surprise must not use up the room of other users.
+        if cost_s > job.cost_s and (_is_expensive(job, cost_s) or self._is_overdrawn(job)):
+            job.tier = EXPENSIVE  # A surprise must not use up the room of other users.
         self._charge(job, cost_s - job.cost_s)
         job.cost_s = cost_s
 
@@ -211,7 +211,12 @@ class Scheduler:
 
     def _is_first_leap(self, job: Job, cost_s: float) -> bool:
         """Only for a user who was not held back, so that slow and quick calls in turn run up no endless debt."""
-        return job.timed and job.tier is not DEAR and _is_dear(job, cost_s) and not self.dear_wait_s(job.user)
+        return (
+            job.timed
+            and job.tier is not EXPENSIVE
+            and _is_expensive(job, cost_s)
+            and not self.expensive_wait_s(job.user)
+        )
 
     def _repeats_leap(self, job: Job) -> bool:
         """A second try of the slow call says nothing about other calls."""
@@ -242,9 +247,9 @@ class Scheduler:
         return ledger.room(job.user, job.connection) < -_OVERDRAFT * ledger.depth
 
     def _charge(self, job: Job, cost_s: float) -> None:
-        if job.tier is DEAR:
-            change = self._dear_pace / job.dear_pace if job.dear_pace else 1.0
-            self._dear.add(job.user, None, cost_s / (change * job.dear_rate))
+        if job.tier is EXPENSIVE:
+            change = self._expensive_pace / job.expensive_pace if job.expensive_pace else 1.0
+            self._expensive.add(job.user, None, cost_s / (change * job.expensive_rate))
         else:
             self._ledgers[job.tier].add(job.user, job.connection, cost_s / job.rate)
 
@@ -253,8 +258,8 @@ def _is_uneven(parts: Collection[float], most: float) -> bool:
     return len(parts) > 1 and max(parts) > max(most * sum(parts), 4 * min(parts))
 
 
-def _is_dear(job: Job, cost_s: float) -> bool:
-    return cost_s > DEAR_S or cost_s > job.rate
+def _is_expensive(job: Job, cost_s: float) -> bool:
+    return cost_s > EXPENSIVE_S or cost_s > job.rate
 
 
 class Income:

@@ -46,7 +46,7 @@ from livesteer.budget.reading import Reading, Signals, Spent
 UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, ORDERS = _OWN_KINDS = range(6)
 # Short calls are timed by the wall clock alone. One that seems to take longer than this has lost its core.
 QUICK_S_MAX = 3e-4
-DEAR_FETCH_S = 0.02  # A longer one is not learned bit by bit.
+EXPENSIVE_FETCH_S = 0.02  # A longer one is not learned bit by bit.
 _LAST_IN_TURNS = 2.0  # Ranks that are last in turn may wait so many times as long in all as any one of them does.
 # A solver's own exchanges would hold a rank that got further ahead than this, and no lead is kept for ever.
 _LEAD_S_MAX, _LEAD_STEPS_MAX = 1.0, 16
@@ -108,7 +108,7 @@ class Sensor(Sums):
         self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
         self._spent_s: Any = memoryview(bytearray(8 * len(_OWN_KINDS))).cast("d")
         self._recent = (0.0, 0.0)  # time passed and `_drift_s`, both fading
-        self._ordered_s = 0.0  # that this rank has waited for others in this period, for the sake of orders
+        self._ordered_s = 0.0  # that this rank has waited for others in this period, for the sake of monitors
         self._timed_s = 0.0  # and to compare model times
         self._effects_s = 0.0  # that the solver has spent on commands' effects in this period
         self._held_s = 0.0  # that it has been held for, beyond what the run has been found to lose
@@ -155,11 +155,11 @@ class Sensor(Sums):
             self._aside_until = clock.now_s()
 
     def end_in_quick(self, kind: int) -> None:
-        """As `end`, for work that a quick call is to leave out. With cold caches, `aside` is far dearer."""
+        """As `end`, for work that a quick call is to leave out. With cold caches, `aside` is far costlier."""
         self.end(kind)
         self._aside_until = clock.now_s()
 
-    def end_orders(self) -> None:
+    def end_monitors(self) -> None:
         """As `end`. Longer ballots would not shorten these waits, so they are not taken for drift."""
         self._ordered_s += self._waited_s
         self._end_without_drift(ORDERS)
@@ -194,7 +194,7 @@ class Sensor(Sums):
         """What getting at the solver's arrays has taken for one boundary's answers. A leap counts if it comes twice."""
         before_s, self._fetched_s = self._fetched_s, fetch_s
         self.fetch_s += (min(fetch_s, 3 * self.fetch_s + QUICK_S_MAX) - self.fetch_s) / 2
-        if min(before_s, fetch_s) > DEAR_FETCH_S:
+        if min(before_s, fetch_s) > EXPENSIVE_FETCH_S:
             self.fetch_s = max(self.fetch_s, min(before_s, fetch_s))
 
     def forget_drift(self) -> None:
@@ -245,7 +245,7 @@ class Sensor(Sums):
 
         They then show its ranks' slack, unless they were `skipping` steps.
         """
-        by_drift_s, with_timing_s, with_orders_s, lost_s, usable_s, drift, ballot_s = votes[:7]
+        by_drift_s, with_timing_s, with_monitors_s, lost_s, usable_s, drift, ballot_s = votes[:7]
         self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
         frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[7:]]
@@ -253,14 +253,14 @@ class Sensor(Sums):
         added_s = self._delay_s if in_step and not skipping else self.most_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
         # Where ranks must meet, the run loses the time of the one that is held for least.
-        met_s = max(lost_s - with_orders_s - spent_s[COMMANDS], 0.0)
+        met_s = max(lost_s - with_monitors_s - spent_s[COMMANDS], 0.0)
         if not in_step:
             met_s = min(met_s, usable_s)
         met_s_max = max(min(commanded_s_max - spent_s[COMMANDS], 2 * usable_s), met_s)
         spent_s[COMMANDS] += met_s
         # Ranks that meet at every step anyway lose only what the last at a meeting goes on to wait in the reduction.
         lost_s_max = _LAST_IN_TURNS * slack_s * max(self.steps / (self._ballots or 1), 1.0) if in_step else math.inf
-        spent_s[ORDERS] += min(with_orders_s - with_timing_s, lost_s_max)
+        spent_s[ORDERS] += min(with_monitors_s - with_timing_s, lost_s_max)
         spent_s[UPKEEP] += min(with_timing_s - by_drift_s, lost_s_max)
         over_s = max(_DRIFT_OVER_S, _DRIFT_OVER_PERIODS * self.elapsed_s)
         self._drift_lost += (by_drift_s * (not in_step) - self._drift_lost * self.elapsed_s) / over_s

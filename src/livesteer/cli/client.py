@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from livesteer.cli import client_control, client_orders, client_past, client_schedules
+from livesteer.cli import client_control, client_monitors, client_past, client_schedules
 from livesteer.cli.client_commands import command_arguments, follow, wait_option
 from livesteer.cli.client_options import connected, connection_options, last_kept_option, open_run, split_line
 from livesteer.cli.client_replies import check_out, check_whole, out_option, partial_option, present
@@ -252,7 +252,7 @@ COMMANDS = [
     *client_schedules.COMMANDS,
     *client_control.COMMANDS,
     *client_past.COMMANDS,
-    *client_orders.COMMANDS,
+    *client_monitors.COMMANDS,
     history,
     budget,
     token,

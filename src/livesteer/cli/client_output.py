@@ -16,7 +16,7 @@ from livesteer.client import Reply, display
 from livesteer.client.declared import outline
 from livesteer.client.display import spans
 from livesteer.model.entries import LOST, Command, Outcome
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
 
@@ -195,7 +195,7 @@ def show_history(records: Sequence[api.Record]) -> None:
     table(rows, ("index", "logged", "by", "command", "outcome"))
 
 
-def show_orders(orders: Sequence[Order]) -> None:
+def show_orders(orders: Sequence[Monitor]) -> None:
     rows = [(it.name, str(it.index), it.command.user, str(it.step), _call(it.command)) for it in orders]
     table(rows, ("name", "index", "by", "since step", "command"))
     for it in [it for it in orders if it.problem]:

@@ -40,7 +40,7 @@ from livesteer.model.entries import (
     Outcome,
 )
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
 from livesteer.wire import api, blobs, codec, public
@@ -373,7 +373,7 @@ class Run:
         is_local = public.is_loopback(split_address(address)[0])
         return f"{'http' if is_local else 'https'}://{address}{answer.path}"
 
-    async def orders(self, timeout: float | None = None, *, forgotten: bool = False) -> list[Order]:
+    async def orders(self, timeout: float | None = None, *, forgotten: bool = False) -> list[Monitor]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`.
 
         With `forgotten` it gives those that have ended and can still be read, by giving their `index` as `order`.

@@ -24,9 +24,9 @@ from livesteer.wire import codec
 
 ARGS_BYTES_MAX = 4 << 20
 REGION_SUFFIXES = (".json", ".geojson")
-# What these arguments of stock views and commands are, which their types don't say.
-_STOCK_KINDS = {"via": "points", "at": "points", "extent": "box", "offset": "offset", "ids": "ids"}
-_STOCK_KINDS |= dict.fromkeys(("value", "values", "tolerance"), "of the field")
+# What these arguments of built-in views and commands are, which their types don't say.
+_BUILTIN_KINDS = {"via": "points", "at": "points", "extent": "box", "offset": "offset", "ids": "ids"}
+_BUILTIN_KINDS |= dict.fromkeys(("value", "values", "tolerance"), "of the field")
 _SCALARS = frozenset((float, int, bool, type(None)))
 _PLAIN = _SCALARS | {tuple, str}
 _COMMA_WITHIN = re.compile(r"(?<![\w.])(0|[1-9]\d*),0\d+")  # 1,000 or 0,05, but not a padded list such as 007,012
@@ -45,17 +45,17 @@ def named(
     `timeout` is the client's own option, which a caller may have meant for the simulation.
     """
     args = _by_name(spec.name, name, params, positional, given, timeout)
-    is_stock = name not in spec.views or spec.views[name].path.startswith("livesteer.")
-    return _sendable(spec, params, args, is_stock)
+    is_builtin = name not in spec.views or spec.views[name].path.startswith("livesteer.")
+    return _sendable(spec, params, args, is_builtin)
 
 
 def for_command(
     target: Declared, name: str, positional: tuple[Any, ...], given: dict[str, Any], timeout: Any = None
 ) -> dict[str, Any]:
-    """As `named`, with the labels of a stock command's arrays heeded."""
+    """As `named`, with the labels of a built-in command's arrays heeded."""
     spec, params = target.spec, target.command_params(name)
     args = _by_name(spec.name, name, params, positional, given, timeout)
-    if not spec.commands[name].stock:
+    if not spec.commands[name].builtin:
         return _sendable(spec, params, args)
     if not spec.traits.spatial:
         if args.keys() == {"field", "value"} and "field" not in params and str(args["field"]) in params:
@@ -72,11 +72,11 @@ def for_command(
     if meanings.has_coords(args.get(key)) and (spec.traits.roams or key == "value"):
         axes.check_heights(spec, args[key], unit_of_field(spec, args))
     if spec.traits.roams:
-        return scatters.in_order(_sendable(spec, params, scatters.by_id(args), is_stock=True))
+        return scatters.in_order(_sendable(spec, params, scatters.by_id(args), is_builtin=True))
     scatters.check_unplaced(args.get("values"))
     if meanings.has_coords(args.get("values")):
         args = scatters.on_mesh(spec, args | {"region": region(spec, args.get("region"))})
-    args = _sendable(spec, params, args, is_stock=True)
+    args = _sendable(spec, params, args, is_builtin=True)
     if spec.is_row and getattr(args.get("values"), "ndim", 0) == 1:  # A gateway can't reshape an upload.
         args["values"] = args["values"][None]
     return args
@@ -113,7 +113,7 @@ def check_unshared(owner: str, name: str, params: Mapping[str, Param], args: dic
 
 
 def _sendable(
-    spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any], is_stock: bool = False
+    spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any], is_builtin: bool = False
 ) -> dict[str, Any]:
     """Whatever an argument says about itself is used or refused here, before it becomes bare numbers."""
     for name, value in args.items():
@@ -127,7 +127,7 @@ def _sendable(
             args[name] = _features(value, args.get("by"))
         elif type(value) is not str:
             if param:
-                value = _heeded(spec, name, _STOCK_KINDS.get(name, kind) if is_stock else kind, param.unit, args)
+                value = _heeded(spec, name, _BUILTIN_KINDS.get(name, kind) if is_builtin else kind, param.unit, args)
             args[name] = _plain(name, value, kind == "array")
     return args
 

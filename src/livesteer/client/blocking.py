@@ -26,7 +26,7 @@ from livesteer.client.reply import Reply, whole
 from livesteer.client.session import seconds
 from livesteer.model.entries import PAUSE_S_DEFAULT, Outcome
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable, UsageError
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.wire import api
 
 CATALOGUE_AGE_S_MAX = 0.5
@@ -461,7 +461,7 @@ class Run:
         """As an object's `tiles`."""
         return self._worker.call(self._inner.tiles, object, field, limits, hours, timeout)
 
-    def orders(self, timeout: float | None = None, *, forgotten: bool = False) -> list[Order]:
+    def orders(self, timeout: float | None = None, *, forgotten: bool = False) -> list[Monitor]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`.
 
         With `forgotten` it gives those that have ended and can still be read, by giving their `index` as `order`.

@@ -14,7 +14,7 @@ from livesteer.model.spec import Field, ObjectSpec, Param
 
 _Method = TypeVar("_Method", bound=Callable[..., Any])
 
-# Stock views that are newer than some solvers' commands of the same names, which stay the methods.
+# Built-in views that are newer than some solvers' commands of the same names, which stay the methods.
 _GIVE_WAY = ("livesteer.views.flux:Flux", "livesteer.views.totals:Totals")
 
 

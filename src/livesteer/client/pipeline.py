@@ -273,7 +273,7 @@ class Pipeline:
         elif isinstance(error, Overloaded) and now + wait_s + ANSWER_S < order.deadline:
             pass
         elif not order.live_copies:
-            if wait_s > OVERDUE_S:  # So long a wait is for a dear command alone, and says nothing about the next.
+            if wait_s > OVERDUE_S:  # So long a wait is for an expensive command alone, and says nothing about the next.
                 self._calm_at = now
             self._refuse_oldest(order.setback or error)
         elif not isinstance(error, Overloaded):

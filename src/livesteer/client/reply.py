@@ -14,7 +14,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
 from livesteer.wire import api
 
-# The stock views that send the nodes' parts as they came, and leave it to the client to make the result.
+# The built-in views that send the nodes' parts as they came, and leave it to the client to make the result.
 PACKING = frozenset(
     f"livesteer.views.{it}"
     for it in ("window:Window", "sampling:Line", "layouts:Layout", "cell_samples:Window", "cell_samples:Line")

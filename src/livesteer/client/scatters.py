@@ -1,4 +1,4 @@
-"""Puts the arguments of a stock scatter in the form that ranks take: a plain array, lowest y first, over a box.
+"""Puts the arguments of a built-in scatter in the form that ranks take: a plain array, lowest y first, over a box.
 
 An xarray DataArray says for itself which axis is which, which way each runs, and where it lies. It is written there, or
 refused. Plain arrays are taken as they are.

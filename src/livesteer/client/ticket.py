@@ -90,7 +90,7 @@ class Ticket(TicketBase):
         return outcome
 
     async def _see_it_obeyed(self, outcome: Outcome, deadline: float) -> None:
-        """Wait until the status shows the run standing where it was told to, or beyond."""
+        """Wait until the status shows the run paused where it was told to, or beyond."""
         session = self._session
         stop = (outcome.step or 0) + self._steps
         while (left_s := deadline - session.loop.time()) > 0:

@@ -12,7 +12,7 @@ from livesteer.client import arguments
 from livesteer.client.reply import Reply
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api
 
@@ -77,5 +77,5 @@ async def _complete(request: Request, first: api.Reply, args: dict[str, Any], ti
         del whole["mask"]
 
 
-def names_track(orders: list[Order], object_name: str, text: object) -> bool:
+def names_track(orders: list[Monitor], object_name: str, text: object) -> bool:
     return any((it.kind, it.object, it.name) == (TRACK, object_name, text) for it in orders)

@@ -1,4 +1,4 @@
-"""The stock commands, and the check that every command passes before it is logged."""
+"""The built-in commands, and the check that every command passes before it is logged."""
 
 from __future__ import annotations
 
@@ -24,7 +24,7 @@ from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 from livesteer.model.staggering import stagger_of
 
-__all__ = ["Staged", "check_blob", "prepare", "stage", "stock_commands"]
+__all__ = ["Staged", "builtin_commands", "check_blob", "prepare", "stage"]
 
 Handler = Callable[..., int]
 Stager = Callable[..., Staged]
@@ -54,13 +54,13 @@ _STRETCHED = {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample":
 _BY_CELL = {"field": _FIELD, "value": _VALUE, "region": _REGION}
 _BY_POINT = {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS}
 
-Stock = dict[str, tuple[dict[str, Param], Stager]]
-FOR_MESH: Stock = {
+Builtin = dict[str, tuple[dict[str, Param], Stager]]
+FOR_MESH: Builtin = {
     "set": (_BY_CELL, handlers.set_cells),
     "add": (_BY_CELL, handlers.add_to_cells),
     "scatter": ({**_STRETCHED, "patches": _PATCHES, "known": _KNOWN}, handlers.scatter_cells),
 }
-FOR_CELLS: Stock = {
+FOR_CELLS: Builtin = {
     "set": (_BY_CELL, unstructured.set_values),
     "add": (_BY_CELL, unstructured.add_to_values),
     "scatter": (
@@ -68,7 +68,7 @@ FOR_CELLS: Stock = {
         unstructured.scatter_values,
     ),
 }
-FOR_POINTS: Stock = {
+FOR_POINTS: Builtin = {
     "set": (_BY_POINT, handlers.set_points),
     "add": (_BY_POINT, handlers.add_to_points),
     "scatter": (
@@ -78,22 +78,22 @@ FOR_POINTS: Stock = {
 }
 
 
-def stock_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
+def builtin_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
     if not spec.traits.spatial:
         optional = {name: replace(params.typed(param), required=False) for name, param in spec.params.items()}
-        stock: Stock = {"set": (optional, handlers.set_parameters)}
+        builtin: Builtin = {"set": (optional, handlers.set_parameters)}
     else:
         # A field with no `writable` may yet get a setter, and an earlier release's log may have writes to it.
         may_be_written = any([it.writable is not False and not it.derive for it in spec.fields.values()])
-        stock = code_at(spec.traits.commands) if may_be_written else {}
+        builtin = code_at(spec.traits.commands) if may_be_written else {}
     return {
-        name: (CommandSpec(declared, spec.effects, stock=True, doc=stager.__doc__ or ""), partial(_write, stager))
-        for name, (declared, stager) in stock.items()
+        name: (CommandSpec(declared, spec.effects, builtin=True, doc=stager.__doc__ or ""), partial(_write, stager))
+        for name, (declared, stager) in builtin.items()
     }
 
 
 def stage(target: Any, name: str, /, **arguments: Any) -> Staged:
-    """What a stock command of a mesh or point set would do on this rank. Nothing changes until its `commit`."""
+    """What a built-in command of a mesh or point set would do on this rank. Nothing changes until its `commit`."""
     return code_at(target.spec.traits.commands)[name][1](target, **arguments)
 
 
@@ -115,13 +115,13 @@ def prepare(
     for blob in uploads:
         _check_blob_header(name, declared, args, blob)
         declared = {key: param for key, param in declared.items() if key != blob.param}
-    if command.stock and not spec.traits.spatial:
+    if command.builtin and not spec.traits.spatial:
         return {} if uploads and not args else _new_values(spec, declared, args), command.effects
     checked = params.check(spec, declared, args)
     for key, param in declared.items():
         if param.type == "region" and checked[key] is not None and spec.domain:
             _check_overlap(spec, key, Region.from_wire(checked[key]).bounds)
-    if not command.stock:
+    if not command.builtin:
         return checked, command.effects
     field = spec.fields[checked["field"]]
     if not field.takes_writes:
@@ -175,9 +175,9 @@ def check_blob(
     """Check the extreme values of an array that `prepare` knew only as a blob, given what that returned."""
     command = spec.commands[name]
     params.check_array(spec, param, command.params[param], array)
-    if command.stock and name == "scatter" and param == "ids" and not rising:
+    if command.builtin and name == "scatter" and param == "ids" and not rising:
         raise BadRequest("ids must not repeat, and so many must be in rising order")
-    if command.stock and name == "scatter" and param == "values":
+    if command.builtin and name == "scatter" and param == "values":
         _check_values(name, args["field"], spec.fields[args["field"]], array)
 
 

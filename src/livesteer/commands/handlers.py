@@ -1,4 +1,4 @@
-"""What the stock commands do inside a rank.
+"""What the built-in commands do inside a rank.
 
 A cell's new value depends only on its old one and its place, so results are the same for any placement. Arguments
 have passed `prepare`. A handler changes nothing: it finds out what the write will do on this rank, and returns that

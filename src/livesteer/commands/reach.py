@@ -1,4 +1,4 @@
-"""Decides, before anything is written, whether all of a stock write's input has somewhere to go.
+"""Decides, before anything is written, whether all of a built-in write's input has somewhere to go.
 
 No rank can tell alone whether an id or a place exists, or whether a finer patch hides a cell. So each rank's `survey`
 is reduced by a minimum, with the other votes of the command's check, and all ranks read the same `objection` from it.
@@ -32,7 +32,7 @@ _MIXERS, _PRIME = np.array([1, 1 << 32, 0x3779B97F4A7C15]), (1 << 53) - 111
 
 def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Sequence[Blob] = ()) -> bool:
     """For a gateway, which records the answer in the entry. `args` have passed `prepare`."""
-    if not spec.commands[name].stock or not spec.traits.spatial:
+    if not spec.commands[name].builtin or not spec.traits.spatial:
         return False
     if not spec.traits.boxes:
         return any(args.get(it) is not None or any(blob.param == it for blob in uploads) for it in ("ids", "at"))

@@ -1,4 +1,4 @@
-"""The stock writes to an unstructured mesh. Their docstrings are what clients are shown.
+"""The built-in writes to an unstructured mesh. Their docstrings are what clients are shown.
 
 A value depends only on where its cell or vertex is. So ghosts are written just as their owners are, with no messages.
 """

@@ -61,7 +61,7 @@ class _Asked(Asked):
         return values
 
     def begin_write(self, values: Any, rows: Any) -> Finish | None:
-        """Only stock writes name rows. A handler writes the solver's own variables, and may free what was bound."""
+        """Only built-in writes name rows. A handler writes the solver's own variables, and may free what was bound."""
         return None if rows is None else super().begin_write(values, rows)
 
     def forget(self) -> None:

@@ -35,7 +35,7 @@ PASSED = 56  # the ranks': 1 more than the last step at which any has gone on. I
 # Float words, all the agent's: the budget, and until when each of the budget's signals holds.
 BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, PRESSED_UNTIL = range(8, 13)
 SHORT_UNTIL, HOGGED_UNTIL, FLOODED_UNTIL = range(13, 16)
-STANDING, STANDING_UNTIL = 48, 49  # the agent's: an integer that names its standing questions, and a float
+PERSISTENT, PERSISTENT_UNTIL = 48, 49  # the agent's: an integer that names its persistent questions, and a float
 # The ranks' state, with the shares of its allowance last. A checksum follows: any rank may write it until the agent has
 # chosen one, and may be stopped or die halfway.
 _STATE = struct.Struct(f"qddqq7dqdqq??{len(KINDS)}d")

@@ -20,14 +20,14 @@ RESERVES = 4  # for each of RESERVED_SPANS: buffers that lie ready to stand in f
 RESERVED_SPANS = tuple(1 << bits for bits in range(22, 36, 2))  # smaller buffers take no time to make
 LASTING_PIN_S = 1.0  # a gather's pin always has this long left, and a quick query's never
 FRAME_RING = 8  # a frame's row is the first from its serial onwards that no kept frame has
-# Serial, step, time, index, whether it is fleeting, the contents' revision, the header's slot, generation and size,
+# Serial, step, time, index, whether it is in-place, the contents' revision, the header's slot, generation and size,
 # and the step's ordinal.
 FRAME_ROW = struct.Struct("qqdqqqqqqq")
 PROBLEM_BYTES = 1024
 
 # Integer words.
 SIZE, SAFE, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, BALLOTS, VOTING, ENDED, FORKED = range(11)
-STEADY = 11  # the rank has kept every frame from this serial to NEWEST, with the same contents, all fleeting or none
+STEADY = 11  # the rank has kept every frame from this serial to NEWEST, with the same contents, all in-place or none
 REVISED = 12  # no rank's tables have changed from this serial to PROVED
 ANSWERING = 13  # the rank is at work on queries (1), or on commands and their effects (2)
 # Float words.

@@ -20,7 +20,7 @@ AGENTS_SOCKET = "timers"  # there from an agent's start until it ends in good or
 AGENTS_LOCK = "agent.lock"  # held for as long as an agent lives
 FINAL_PREFIX = "final-"  # of a rank's share of such a map
 LOCAL_PREFIX = "livesteer-local-"  # of the folder that a local run keeps its nodes' folders in
-NEWCOMER = b"+"  # on the doorbell, from a rank that the agent has yet to find; native/courier.c repeats it
+NEWCOMER = b"+"  # on the doorbell, from a rank that the agent has yet to find; native/fast_path.c repeats it
 _ABANDONED_S = 10.0
 
 

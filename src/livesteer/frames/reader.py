@@ -63,7 +63,7 @@ class RankFrame(Struct, eq=False, gc=False):
     step: int
     time: float
     index: int
-    fleeting: int  # it names arrays that the solver will write to again
+    in_place: int  # it names arrays that the solver will write to again
     revision: int
     slot: int
     generation: int

@@ -89,7 +89,7 @@ class FrameWriter:
         step: int,
         time: float,
         index: int,
-        fleeting: bool,
+        in_place: bool,
         revision: int,
         head: bytes,
         lasting: bool,
@@ -99,7 +99,7 @@ class FrameWriter:
         at = self._kept.row_for(serial)
         if (buffer := self._heads[at]) is None or buffer.committed < len(head):
             buffer = self._enlarge(at, len(head))
-        self._kept.finish(buffer, head, serial, step, time, index, fleeting, revision, lasting, ordinal)
+        self._kept.finish(buffer, head, serial, step, time, index, in_place, revision, lasting, ordinal)
         if serial >= self.pool.trim_from:
             self.pool.trim()
 

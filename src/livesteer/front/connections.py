@@ -21,9 +21,9 @@ from typing import Any, cast
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.front.rate_limiter import RateLimiter
 from livesteer.front.sessions import SIGNED_OUT, Holder, Sessions
 from livesteer.front.tokens import Keyring, Permit
-from livesteer.front.turnstile import Turnstile
 from livesteer.gateway import Caller, Gateway, memory
 from livesteer.model.errors import Overloaded, Unauthorized
 from livesteer.model.release import OURS
@@ -289,7 +289,7 @@ class Connections:
         self.subscription_memory = memory.Memory()  # Subscriptions' requests last, so they are counted apart.
         self.loop = asyncio.get_running_loop()
         self.clock = self.loop.time
-        self.turnstile = Turnstile()
+        self.rate_limiter = RateLimiter()
         self.sessions = Sessions(lambda: self.clock(), gateway.cluster.secret)
         self.open: dict[Connection, None] = {}
         self.moves: api.Moves | None = None

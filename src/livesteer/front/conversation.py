@@ -88,7 +88,7 @@ class Conversation:
         if (permit := connection.permit) is None:
             return
         caller = connection.caller
-        in_turn = connections.turnstile.call
+        in_turn = connections.rate_limiter.call
         held = held_bytes(size) if type(request) in _READS else _REQUEST_BYTES + 2 * size
         if type(request) in _OF_COMMANDS and size <= _REQUEST_BYTES and connection.reserve_for_command(held):
             return in_turn(caller.user, self._hand_over, permit, caller, request, partial(self._settled, held, respond))

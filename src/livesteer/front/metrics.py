@@ -59,7 +59,9 @@ class _Figures(Collector):
         yield _family(gauge, "run_info", "The run that this gateway serves", "run_id", {status.run_id: 1})
         yield _family(gauge, "state", "1 for the run's present state", "state", states)
         yield _family(gauge, "overhead_part_ratio", "What the overhead is made of", "part", status.shares)
-        yield _family(gauge, "held_back_seconds", "The wait for a user's next dear request", "user", status.held_back)
+        yield _family(
+            gauge, "held_back_seconds", "The wait for a user's next expensive request", "user", status.held_back
+        )
         yield _family(gauge, "log_sync_seconds", "The time that a sync of the log takes", "disk", status.log_sync_s)
         work_s = {node.name: node.work_s for node in status.nodes if node.work_s is not None}
         delay_s = {node.name: node.link_s for node in status.nodes if node.link_s is not None} | status.delay_s

@@ -150,7 +150,7 @@ def make_app() -> web.Application:
             web.delete("/api/schedules/{index:[0-9]{1,18}}", _cancel),
             web.post(OBJECT + "/tracks/{name:[^/]+}", _track),
             web.get(OBJECT + "/tracks/{name:[^/]+}", _tracked),
-            web.get("/api/orders", _orders),
+            web.get("/api/orders", _monitors),
             web.delete("/api/orders/{name:[^/]+}", _forget),
             web.post("/api/plans", _follow),
             web.delete("/api/plans/{index:[0-9]{1,18}}", _cancel),
@@ -364,7 +364,7 @@ async def _tracked(request: web.Request) -> web.StreamResponse:
     return await _replies(request, await ask(request, query, options), options)
 
 
-async def _orders(request: web.Request) -> web.StreamResponse:
+async def _monitors(request: web.Request) -> web.StreamResponse:
     """Lists the definitions, tracks, records and alarms that are in force."""
     options = read_options(dict(request.query), OrdersOptions)
     seen = conversation_of(request).added_to(options.newest_seen)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from livesteer.budget.controller import RECENT_S
 from livesteer.budget.fading import Fading
 from livesteer.budget.lines import Lines, Turn
-from livesteer.budget.scheduler import DEAR, PATIENT, PROMPT, UNTIMED, Income, Job, Scheduler
+from livesteer.budget.scheduler import EXPENSIVE, PATIENT, PROMPT, UNTIMED, Income, Job, Scheduler
 from livesteer.budget.weights import Weights
 from livesteer.budget.window import BoundaryWindow, Window
 from livesteer.gateway.caller import Caller
@@ -23,7 +23,7 @@ from livesteer.model.errors import Overloaded
 from livesteer.wire import tree
 
 # Seconds of income. A lone connection may ask for a third of the first at once.
-DEPTH_S, DEAR_DEPTH_S = 3.0, 5.0
+DEPTH_S, EXPENSIVE_DEPTH_S = 3.0, 5.0
 _QUERY_S, _BYTE_S = 5e-5, 5e-10  # Carrying a query and its answer counts as work too.
 _SLOW_S = 0.05  # A query that takes longer gets a thread of an agent's.
 _SPARE = 8.0  # An agent with a core to itself takes only caches from the ranks, so it may do so many times more.
@@ -45,7 +45,7 @@ _TOO_MUCH = "more is being asked than can be served"
 
 class Admission:
     def __init__(self, run_state: RunState, gateways: int) -> None:
-        self.scheduler = Scheduler(DEPTH_S, DEAR_DEPTH_S)
+        self.scheduler = Scheduler(DEPTH_S, EXPENSIVE_DEPTH_S)
         self.lines: Lines[Flight] = Lines(_work_of)
         self.planner = Planner()
         self._run_state = run_state
@@ -56,10 +56,10 @@ class Admission:
         self.boundary_window = BoundaryWindow()
         # Agents' event loops, their threads and the ranks have one window each.
         self._windows = Window(), Window(), self.boundary_window
-        self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
+        self._expensive_bills: dict[Hashable, Bill] = {}  # Each user has one expensive query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
         self._refusing_since = -math.inf
-        self._best_pace = Fading(RECENT_S)  # the highest that dear debts have lately been paid at
+        self._best_pace = Fading(RECENT_S)  # the highest that expensive debts have lately been paid at
         self._let_in = Fading(_FLOOD_S)
         self._refused = Fading(_FLOOD_S)
         self._fitted = Fading(RECENT_S)  # the work that has been let in while the ranks could measure it
@@ -79,18 +79,18 @@ class Admission:
         return tree.SHORT * is_short | tree.HOGGED * (now < self._hogged_at + _HOGGED_S) | tree.FLOODED * is_flooded
 
     @property
-    def _dear_pace(self) -> float:
+    def _expensive_pace(self) -> float:
         allowance = self._run_state.allowance
         return allowance.background_rate if self._run_state.vitals.shared else allowance.budget
 
     def earn(self, now: float) -> None:
         if now >= self._earned_at + _EARN_EVERY_S:
             self._earned_at = now
-            allowance, dear_pace = self._run_state.allowance, self._dear_pace
-            self._best_pace.add(max(dear_pace - self._best_pace.read(now), 0.0), now)
+            allowance, expensive_pace = self._run_state.allowance, self._expensive_pace
+            self._best_pace.add(max(expensive_pace - self._best_pace.read(now), 0.0), now)
             if self.scheduler.is_hogged:
                 self._hogged_at = now
-            self.scheduler.earn(self._income.take_s(allowance, now, self._run_state.stuck), dear_pace)
+            self.scheduler.earn(self._income.take_s(allowance, now, self._run_state.stuck), expensive_pace)
             if self.scheduler.is_short:
                 self._short_at = now
 
@@ -104,9 +104,9 @@ class Admission:
             guess_s += item.plan.cost_s
             size += item.plan.reply_bytes
         job = Job(caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque)
-        if not flight.stock:
+        if not flight.builtin:
             job.warm_up_s, job.may_leap = _IMPORT_S, True
-        job.is_retry = flight.tries == 1 and (flight.bill.job.tier is DEAR or flight.bill.job.is_retry)
+        job.is_retry = flight.tries == 1 and (flight.bill.job.tier is EXPENSIVE or flight.bill.job.is_retry)
         if now < self._refused.added_at + _PRESSING_S:
             job.may_borrow = now > max(caller.pressed_at + _PRESSING_S, self._refusing_since + _CROWD_KNOWN_S)
             caller.pressed_at = caller.pressed_at if job.may_borrow else now
@@ -127,18 +127,20 @@ class Admission:
         from_frame = mark.serial > 0
         allowance = run_state.allowance
         if run_state.is_idle or not allowance.period:
-            rate = dear_rate = math.inf
+            rate = expensive_rate = math.inf
         elif from_frame and not run_state.vitals.shared:
-            dear_rate = _SPARE * allowance.budget
+            expensive_rate = _SPARE * allowance.budget
             rate = _SPARE * allowance.rate
         else:  # The ranks don't cut the rate for what agents' threads take, and can't while a step goes on and on.
-            dear_rate = allowance.background_rate / self._gateways
-            rate = dear_rate if flight.slow and from_frame else allowance.rate
+            expensive_rate = allowance.background_rate / self._gateways
+            rate = expensive_rate if flight.slow and from_frame else allowance.rate
             if run_state.stuck:  # So only as much goes on as they have seen to fit.
-                rate = max(dear_rate, min(rate, _SWELL * self._fitted.per_s(self._fitted.added_at)))
-        self.scheduler.weigh(job, rate, dear_rate)
-        if job.dear_pace:  # The scheduler hears of a new pace only at its next income, and these rates have it already.
-            job.dear_pace = self._dear_pace
+                rate = max(expensive_rate, min(rate, _SWELL * self._fitted.per_s(self._fitted.added_at)))
+        self.scheduler.weigh(job, rate, expensive_rate)
+        if (
+            job.expensive_pace
+        ):  # The scheduler hears of a new pace only at its next income, and these rates have it already.
+            job.expensive_pace = self._expensive_pace
         flight.slow |= job.cost_s > _SLOW_S or (not job.timed and any([it.derives for it in flight.items]))
         return job.user, job.tier, flight.slow, not from_frame and flight.bill.guessed_bytes > _SMALL_BYTES
 
@@ -154,7 +156,7 @@ class Admission:
             user = person = _SUBSCRIBERS
         if job.tier is UNTIMED:
             return Turn.WAIT
-        if job.tier is DEAR and job.user in self._dear_bills:
+        if job.tier is EXPENSIVE and job.user in self._expensive_bills:
             return Turn.ALL_WAIT
         if self.lines.size and self.lines.is_modest(user, flight.caller):
             job.may_borrow = True
@@ -171,8 +173,8 @@ class Admission:
         if job.tier is PROMPT and job.rate < math.inf and not self._run_state.stuck:
             self._fitted.add(job.cost_s, now)
         bill.is_open = True
-        if job.tier is DEAR:
-            self._dear_bills[job.user] = bill
+        if job.tier is EXPENSIVE:
+            self._expensive_bills[job.user] = bill
         flight.let_in_at = now
         flight.work_s = job.cost_s
         size = self._sizes.get(job.kind, bill.guessed_bytes)
@@ -181,7 +183,7 @@ class Admission:
         return Turn.GO
 
     def may_stand(self, flight: Flight, mark: tree.Mark, now: float) -> bool:
-        """Start a bill for one answer to a standing query, and say whether its user can afford another."""
+        """Start a bill for one answer to a persistent query, and say whether its user can afford another."""
         self.begin(flight, mark, now)
         return flight.bill.job.tier is PATIENT and not flight.slow and self.scheduler.has_room(flight.bill.job)
 
@@ -213,10 +215,10 @@ class Admission:
             flight.caller.pressed_at = now
             job.may_borrow = False
         in_vain = False
-        if job.tier is DEAR and (wait_s := self.scheduler.wait_s(job)):
-            ahead_s = self.lines.size_of(user) * job.cost_s / job.dear_rate
+        if job.tier is EXPENSIVE and (wait_s := self.scheduler.wait_s(job)):
+            ahead_s = self.lines.size_of(user) * job.cost_s / job.expensive_rate
             # A burst of quick queries cuts the pace for a second or two, so the wait is judged by its recent best.
-            dip = job.dear_pace / max(self._best_pace.read(now), job.dear_pace) if job.dear_pace else 1.0
+            dip = job.expensive_pace / max(self._best_pace.read(now), job.expensive_pace) if job.expensive_pace else 1.0
             in_vain = now + dip * (wait_s + ahead_s) + job.cost_s > flight.deadline
         if in_vain or self.lines.turns_away(user, flight.caller, now):
             return [flight]
@@ -228,8 +230,8 @@ class Admission:
     def release(self, flight: Flight) -> None:
         """It is no longer in flight, or waits only for a node that has fallen silent."""
         bill = flight.bill
-        if self._dear_bills.get(bill.job.user) is bill:
-            del self._dear_bills[bill.job.user]
+        if self._expensive_bills.get(bill.job.user) is bill:
+            del self._expensive_bills[bill.job.user]
         if bill.share:
             window, user, share = bill.share
             window.free(user, share)
@@ -262,7 +264,7 @@ class Admission:
         def is_late(flight: Flight) -> bool:
             """Those that can't be back in time would be paid for in vain, or keep out those that can."""
             job = flight.bill.job
-            return flight.deadline < now + (job.cost_s if job.tier is DEAR else trip_s * flight.held_up)
+            return flight.deadline < now + (job.cost_s if job.tier is EXPENSIVE else trip_s * flight.held_up)
 
         run_state = self._run_state
         if any([it.is_blocked(now) for it in self._windows]):
@@ -277,7 +279,7 @@ class Admission:
         job = flight.bill.job
         allowance = self._run_state.allowance
         wait_s = max(self.scheduler.wait_s(job), _RETRY_S_MIN)
-        if job.tier is DEAR and wait_s > _RETRY_S_MIN:
+        if job.tier is EXPENSIVE and wait_s > _RETRY_S_MIN:
             return refusal_for_debt(job, wait_s)
         if not self.is_short:
             return Overloaded(f"{_TOO_MUCH}: replies are being asked for faster than they are read", wait_s)
@@ -306,7 +308,7 @@ def _work_of(flight: Flight) -> float:
 
 def refusal_for_debt(job: Job, wait_s: float) -> Overloaded:
     return Overloaded(
-        f"this request is dear, at about {1e3 * job.cost_s:.0f} ms, and {job.user}'s earlier dear requests have not "
-        f"been paid for; try again in {wait_s:.1f} s, make it smaller, or raise the budget",
+        f"this request is expensive, at about {1e3 * job.cost_s:.0f} ms, and {job.user}'s earlier expensive "
+        f"requests have not been paid for; try again in {wait_s:.1f} s, make it smaller, or raise the budget",
         min(wait_s, _RETRY_S_MAX),
     )

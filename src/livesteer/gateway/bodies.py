@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livesteer import commands
 from livesteer.commands import reach
-from livesteer.gateway import control, orders, track_orders
+from livesteer.gateway import control, monitors, track_monitors
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.past import defining
@@ -31,7 +31,7 @@ from livesteer.model.entries import (
     FORMAT,
     GROUP,
     KINDS,
-    ORDER_KINDS,
+    MONITOR_KINDS,
     PAUSE,
     PROCEED,
     RECORD,
@@ -61,8 +61,8 @@ class BodyEncoder:
         call = api.Call(request.object, request.command, request.args, request.incarnation)
         blobs.check_together(list(map(blobs.size_of, request.uploads)))
         command = self._command(call, request.uploads)
-        if not command.key and command.name in ORDER_KINDS:
-            command = orders.admit(self._run_state, command)
+        if not command.key and command.name in MONITOR_KINDS:
+            command = monitors.admit(self._run_state, command)
         if not command.key and command.name == SCHEDULE:
             self._bills.check_debt(user, command.parts[0])
         command = replace(command, format=FORMAT)
@@ -90,12 +90,12 @@ class BodyEncoder:
             return Command("", CANCEL, {"index": _read(call, api.Cancel).index})
         if call.command == DEFINE:
             asked = _read(call, api.Define)
-            spec = with_definitions(self._run_state.spec(asked.object), self._run_state.expected_orders().of(DEFINE))
+            spec = with_definitions(self._run_state.spec(asked.object), self._run_state.expected_monitors().of(DEFINE))
             return define(spec, asked.name, asked.expression, asked.unit)
         if call.command in (RECORD, ALARM):
             return self._kept_view(call)
         if call.command == TRACK:
-            return track_orders.make(self._run_state, call)
+            return track_monitors.make(self._run_state, call)
         if call.command == FORGET:
             return Command("", FORGET, {"name": _read(call, api.Forget).name})
         raise BadRequest(f"the run has no command {brief(call.command)}; its own are {', '.join(sorted(KINDS))}")
@@ -108,7 +108,7 @@ class BodyEncoder:
         for blob in uploads:
             self._blobs.vouch(spec, call.command, args, blob)
         declared = spec.commands[call.command]
-        traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "stock": declared.stock}
+        traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "builtin": declared.builtin}
         traits |= {"blob": uploads[0], "more_blobs": tuple(uploads[1:])} if uploads else {}
         traits["surveyed"] = reach.needs_survey(spec, call.command, args, uploads)
         command = Command(spec.key, call.command, args, **traits)

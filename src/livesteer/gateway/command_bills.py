@@ -22,7 +22,7 @@ from weakref import WeakKeyDictionary
 
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.fading import Fading
-from livesteer.budget.scheduler import DEAR_S, Income, Job, Scheduler, Tier
+from livesteer.budget.scheduler import EXPENSIVE_S, Income, Job, Scheduler, Tier
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.command_kinds import Guess, guess
 from livesteer.gateway.run_state import RunState
@@ -32,8 +32,9 @@ from livesteer.model.errors import Overloaded
 from livesteer.model.spec import name_in
 from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 
-# Seconds of the whole budget. At the default, one user may be 125 ms of commands ahead of it, and 500 ms of dear ones.
-DEPTH_S, DEAR_DEPTH_S = 5.0, 10.0
+# Seconds of the whole budget. At the default, one user may be 125 ms of commands ahead of it, and 500 ms of expensive
+# ones.
+DEPTH_S, EXPENSIVE_DEPTH_S = 5.0, 10.0
 _RECENT_S = 2.0
 _RESPENT = 0.75  # of what is paid off for a connection that has no room
 # Until a period has been measured, receipts of under this long are scaled as if ranks shared cores.
@@ -41,7 +42,7 @@ _SMALL_S, _FIRST_SCALE = 0.001, 3.0
 _SCALE_DOUBT_S = 0.001  # The scale counts as if so much more had been measured at 1.
 _MISLED = 2.0  # A weight is replaced if it was learned from a charge that proves so many times too high.
 _UNTIMED_ACTION_S = 0.01  # A built-in command with effects is priced so until it has been timed.
-_DEBT_S_MAX = DEAR_DEPTH_S  # Schedules alone never hold their user back for so long, and actions that overrun do.
+_DEBT_S_MAX = EXPENSIVE_DEPTH_S  # Schedules alone never hold their user back for so long, and actions that overrun do.
 _KINDS_MAX = 1024
 
 
@@ -53,7 +54,7 @@ class _Ran(NamedTuple):
 
 class CommandBills:
     def __init__(self, cluster: Cluster, run_state: RunState) -> None:
-        self.scheduler = Scheduler(DEPTH_S, DEAR_DEPTH_S)
+        self.scheduler = Scheduler(DEPTH_S, EXPENSIVE_DEPTH_S)
         self._cluster = cluster
         self._run_state = run_state
         self._clock = asyncio.get_running_loop().time
@@ -80,15 +81,16 @@ class CommandBills:
         return guess(command, self._run_state.specs, self._run_state.everyone.bit_count())
 
     def job(self, caller: Caller, guess: Guess) -> Job:
-        """Schedules come a thousand at a time. So they hold up no other command, and may run as far ahead as dear ones.
+        """Schedules come a thousand at a time. So they hold up no other command, and may run as far ahead as expensive
+        ones.
 
-        A user who owes for dear work can still schedule built-in commands, at the pace of the budget.
+        A user who owes for expensive work can still schedule built-in commands, at the pace of the budget.
         """
         job = Job(caller.user, caller, guess.kind, guess.cost_s, warm_up_s=math.inf)
         if guess.kind == SCHEDULE:
-            job.least_tier = Tier.PATIENT if self.scheduler.dear_wait_s(caller.user) else Tier.DEAR
-        elif self._run_state.allowance.dear_meetings:
-            job.least_tier = Tier.DEAR
+            job.least_tier = Tier.PATIENT if self.scheduler.expensive_wait_s(caller.user) else Tier.EXPENSIVE
+        elif self._run_state.allowance.expensive_meetings:
+            job.least_tier = Tier.EXPENSIVE
         rate = self._budget() * (3 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
         self.scheduler.weigh(job, rate, self._budget())
         return job
@@ -120,7 +122,7 @@ class CommandBills:
         if action.parts:
             parts_us = [self.action_us(it) for it in action.parts]
             return sum(parts_us) if all(parts_us) else 0
-        if action.stock:
+        if action.builtin:
             return math.ceil(1e6 * max(guess.cost_s, _UNTIMED_ACTION_S * guess.opaque))
         declared_s = self._run_state.specs[name_in(action.key)].commands[action.name].cost_s
         return 0 if declared_s is None else math.ceil(1e6 * max(guess.cost_s, declared_s))
@@ -128,7 +130,7 @@ class CommandBills:
     def check_debt(self, user: str, action: Command) -> None:
         """Raises if the action would run the solver's code, and its user's earlier work has overrun the budget."""
         self.earn(self._clock())
-        if self.guess(action).opaque and (wait_s := self.scheduler.dear_wait_s(user) - _DEBT_S_MAX) > 0:
+        if self.guess(action).opaque and (wait_s := self.scheduler.expensive_wait_s(user) - _DEBT_S_MAX) > 0:
             raise Overloaded(
                 f"{user}'s earlier commands or scheduled actions have taken more than the budget, so no more can be "
                 f"scheduled for {math.ceil(wait_s)} s or more; cancel waiting actions, or raise the budget",
@@ -142,7 +144,7 @@ class CommandBills:
     def expect(self, index: int, job: Job, action: Guess | None) -> None:
         self._jobs[False, index] = job
         if action:
-            self._jobs[True, index] = Job(job.user, None, action.kind, action.cost_s, tier=Tier.DEAR)
+            self._jobs[True, index] = Job(job.user, None, action.kind, action.cost_s, tier=Tier.EXPENSIVE)
         while len(self._jobs) > BACKLOG_MAX + SCHEDULES_MAX:
             del self._jobs[next(iter(self._jobs))]
 
@@ -160,10 +162,10 @@ class CommandBills:
         if not job:
             return
         cost_s = receipt.cost_s
-        if cost_s < (DEAR_S if self._scale else _SMALL_S):
+        if cost_s < (EXPENSIVE_S if self._scale else _SMALL_S):
             cost_s *= self._scale or _FIRST_SCALE
         if receipt.series == ACTIONS:
-            job.dear_rate = self._budget()
+            job.expensive_rate = self._budget()
         step, count, before = self._batches.pop(job.kind, (None, 0, 0))
         # One pause of a rank can show in all of a step's receipts, so only the first of a kind teaches its weight.
         self.scheduler.done(job, cost_s, whole=receipt.fate in RAN, learn=step != receipt.step)
@@ -201,7 +203,7 @@ class CommandBills:
             if job.cost_s > _MISLED * cost_s:
                 self.scheduler.weights.lower(job.kind, job.guess_s, cost_s)
             self.scheduler.done(job, cost_s, whole=True, learn=False)
-        if all([it.receipt_s < DEAR_S for it in ran]):
+        if all([it.receipt_s < EXPENSIVE_S for it in ran]):
             self._measured.add(measured_s, now)
             self._receipted.add(receipted_s, now)
             self._scale = (self._measured.read(now) + _SCALE_DOUBT_S) / (self._receipted.read(now) + _SCALE_DOUBT_S)

@@ -35,13 +35,13 @@ def guess(command: Command, specs: Mapping[str, ObjectSpec], ranks: int) -> Gues
 
 def _for_object(spec: ObjectSpec, command: Command, ranks: int) -> Guess:
     args, declared = command.args, spec.commands[command.name].params
-    field = args.get("field") if command.stock and spec.traits.spatial else None
+    field = args.get("field") if command.builtin and spec.traits.spatial else None
     regions = [args.get(name) for name, it in declared.items() if it.type == "region" and spec.traits.spatial]
     cells = sum([_cells(spec, it, ranks) for it in regions]) + sum([math.prod(blob.shape) for blob in command.uploads])
-    opaque = not command.stock or bool(command.effects) or (spec.traits.spatial and not spec.traits.boxes)
+    opaque = not command.builtin or bool(command.effects) or (spec.traits.spatial and not spec.traits.boxes)
     opaque = opaque or (field is not None and spec.fields[field].static)  # which is copied whole
     kind = command.key, command.name, field, args.get("ids") is None, command.effects
-    return Guess(kind, _LEAST_S + _CELL_S * cells, opaque, command.stock and not command.effects)
+    return Guess(kind, _LEAST_S + _CELL_S * cells, opaque, command.builtin and not command.effects)
 
 
 def _cells(spec: ObjectSpec, wire: Any, ranks: int) -> float:

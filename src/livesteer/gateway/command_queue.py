@@ -184,7 +184,7 @@ class CommandQueue:
 
     def _affords(self, job: Job, request: Request) -> bool:
         if job.kind == FORGET or (request.cancels in self._log.scheduled and request.cancels not in self._cancelling):
-            job.tier = Tier.DEAR
+            job.tier = Tier.EXPENSIVE
             return True
         return self._run_state.paused or (self._bills.has_room(job) and not self._is_backlogged())
 
@@ -260,21 +260,23 @@ class CommandQueue:
         self._refused_until = {caller: until for caller, until in self._refused_until.items() if until > now}
         self._serve()
         for queued_at, (caller, request) in self._lines.firsts():
-            if now + max(self._dear_wait_s(caller, request), _TICK_S) >= queued_at + WAIT_FOR_TURN_S:
+            if now + max(self._expensive_wait_s(caller, request), _TICK_S) >= queued_at + WAIT_FOR_TURN_S:
                 self._turn_away(caller)
         self._keep_ticking()
 
-    def _dear_wait_s(self, caller: Caller, request: Request) -> float:
-        """The least time until its user's debt lets it in, if it is dear."""
+    def _expensive_wait_s(self, caller: Caller, request: Request) -> float:
+        """The least time until its user's debt lets it in, if it is expensive."""
         job = self._bills.job(caller, request.guess) if request.guess else None
-        return self._bills.wait_s(job) if job and job.tier is Tier.DEAR and not self._affords(job, request) else 0.0
+        return (
+            self._bills.wait_s(job) if job and job.tier is Tier.EXPENSIVE and not self._affords(job, request) else 0.0
+        )
 
     def _turn_away(self, caller: Caller, *also: _Waiting) -> None:
         self._refused_until[caller] = self._loop.time() + _RETRY_AFTER_S
         if not (refused := [*self._lines.take_line(caller.user, caller), *also]):
             return
         error = Overloaded(_BACKLOGGED if self._is_backlogged() else _TOO_FAST, _RETRY_AFTER_S)
-        if (guess := refused[0].request.guess) and (wait_s := self._dear_wait_s(*refused[0])) > _RETRY_AFTER_S:
+        if (guess := refused[0].request.guess) and (wait_s := self._expensive_wait_s(*refused[0])) > _RETRY_AFTER_S:
             error = refusal_for_debt(self._bills.job(caller, guess), wait_s)
         for _, request in refused:
             self._waiting_bytes -= request.size

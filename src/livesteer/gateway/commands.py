@@ -14,11 +14,11 @@ from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.command_queue import CommandQueue, Request
 from livesteer.gateway.recorder import Recorder
-from livesteer.gateway.run_state import RunState, SentOrder
+from livesteer.gateway.run_state import RunState, SentMonitor
 from livesteer.gateway.tickets import Tickets
 from livesteer.log import Refusal, Refused, Submission
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import CANCEL, ORDER_KINDS, SCHEDULE, Command, client_in_log
+from livesteer.model.entries import CANCEL, MONITOR_KINDS, SCHEDULE, Command, client_in_log
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api, blobs, codec
 
@@ -72,14 +72,14 @@ class Commands:
             raise BadRequest(f"a command needs a client id of up to {CLIENT_ID_MAX} characters, and a number from 1")
         self._tickets.check_not_lost(request.acked, request.proof)
         self._check_log(request)
-        is_order = not request.object and request.command in ORDER_KINDS
-        if is_order and request.seen.index > self._run_state.applied and not (request.void or self._log.sealed):
+        is_monitor = not request.object and request.command in MONITOR_KINDS
+        if is_monitor and request.seen.index > self._run_state.applied and not (request.void or self._log.sealed):
             raise Unavailable(f"this gateway has not heard that the run has applied command {request.seen.index}")
         client = client_in_log(caller.user, request.client)
         command = body = refusal = None
         kinds: frozenset[str] = frozenset()
-        if is_order:  # An earlier copy of it must not seem to have taken its name.
-            sent = self._run_state.orders_sent
+        if is_monitor:  # An earlier copy of it must not seem to have taken its name.
+            sent = self._run_state.monitors_sent
             name = (request.client, request.seq)
             sent[:] = [it for it in sent if it.index or (it.command.client, it.command.seq) != name]
         try:
@@ -128,24 +128,24 @@ class Commands:
         elif not command:
             self._queue.offer(caller, Request(enter, refuse, client, request.seq, size))
         else:
-            if is_order:
-                respond = self._expect_order(command, respond)
+            if is_monitor:
+                respond = self._expect_monitor(command, respond)
             own = self.bills.guess(command)
             action = self.bills.guess(command.parts[0]) if own.kind == SCHEDULE else None
             cancels = command.args["index"] if own.kind == CANCEL else 0
             load = blobs.load_of(command.uploads)
             self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, own, action, cancels))
 
-    def _expect_order(self, command: Command, respond: Respond) -> Respond:
+    def _expect_monitor(self, command: Command, respond: Respond) -> Respond:
         """Count on it until it is applied or refused, since its sender's next command may."""
         run_state = self._run_state
-        run_state.orders_sent.append(sent := SentOrder(command))
+        run_state.monitors_sent.append(sent := SentMonitor(command))
 
         def answered(response: api.Response) -> None:
             if isinstance(response, api.Ack):
                 sent.index = response.index
-            elif sent in run_state.orders_sent:
-                run_state.orders_sent.remove(sent)
+            elif sent in run_state.monitors_sent:
+                run_state.monitors_sent.remove(sent)
             respond(response)
 
         return answered

@@ -32,7 +32,7 @@ def follow(
     columns = {"times": times, "values": values}
     inline = {label: it.tolist() for label, it in columns.items() if getattr(asked, label) is not None}
     units = {name: param.unit} if param.unit else {}
-    first = Command(spec.key, "set", {name: float(values[0])}, effects=spec.effects, stock=True, units=units)
+    first = Command(spec.key, "set", {name: float(values[0])}, effects=spec.effects, builtin=True, units=units)
     return Command("", FOLLOW, inline, parts=(first,), blob=next(iter(uploads), None), more_blobs=tuple(uploads[1:]))
 
 

@@ -38,7 +38,7 @@ from livesteer.views.common import condition
 from livesteer.wire import api, codec, tree
 
 _ASKED = attrgetter("object", "view", "args")
-_LIGHT_WEIGHT_MAX = 32  # A dearer expression could hold a rank up, so an agent's thread works it out.
+_LIGHT_WEIGHT_MAX = 32  # A costlier expression could hold a rank up, so an agent's thread works it out.
 _LARGE_BYTES = 1 << 20  # A reply of more than this is large.
 _PLAIN_BYTES = 256  # An ordinary question is encoded in less than this.
 _LONG_WORDINESS, _LONG_BYTES = 3, 16 << 10  # Arguments are long from 1 KiB for each question, or from so much in all.
@@ -119,7 +119,7 @@ class Flight(Struct, eq=False, gc=False):
     # What `plan` has made of the request.
     items: list[Item] = []
     name: bytes = b""  # Equal queries have equal names.
-    stock: bool = True  # True if its views can share a batch, and ranks can answer them.
+    builtin: bool = True  # True if its views can share a batch, and ranks can answer them.
     opaque: bool = False  # True if its plans can't tell what it costs.
 
     # What belongs to this try.
@@ -175,10 +175,10 @@ class Flight(Struct, eq=False, gc=False):
         questions = (request,) if type(request) is api.Query else request.questions
         items: list[Item] = []
         size = 0
-        stock = True
+        builtin = True
         opaque = False
         name = b"" if self.path else codec.encode([run_state.undefinings, *map(_ASKED, questions)])
-        # Long arguments, such as a polygon's corners, make a query dearer.
+        # Long arguments, such as a polygon's corners, make a query costlier.
         wordiness = (len(name) // (_PLAIN_BYTES * len(questions) or 1)).bit_length()
         is_long = self.awaits_turn = wordiness >= _LONG_WORDINESS or len(name) > _LONG_BYTES
         for question in questions:
@@ -201,13 +201,13 @@ class Flight(Struct, eq=False, gc=False):
             # A field's function is the simulation's own code, and so is its own view: no plan knows what they cost.
             if not view.in_ranks:
                 items.append(Item(spec, key, path, (key, path, self.caller.user), plan))
-                stock = False
+                builtin = False
                 self.needs_frame = self.slow = True
                 continue
             read = plan.args.get("field")
             region = args.get("region")
             derived, weight = _reads(spec, plan.args)
-            # A stock view's cost also depends on these, which its plan may not allow for.
+            # A built-in view's cost also depends on these, which its plan may not allow for.
             options = bool(args.get("where")), region if type(region) is str else type(region)
             named = read if type(read) is str and read in spec.fields else None
             kind: Any = key, path, named, int(weight).bit_length(), wordiness, options, derived
@@ -221,8 +221,8 @@ class Flight(Struct, eq=False, gc=False):
         self.items = items
         self.awaits_turn = False
         self.name = name
-        self.stock = stock
-        self.opaque = opaque or not stock
+        self.builtin = builtin
+        self.opaque = opaque or not builtin
         if size > batches.QUERY_BYTES_MAX:
             raise BadRequest(batches.too_large(size, batches.QUERY_BYTES_MAX))
 
@@ -236,7 +236,7 @@ class Flight(Struct, eq=False, gc=False):
 
 
 def _reads(spec: ObjectSpec, args: dict[str, Any]) -> tuple[tuple[str, ...], float]:
-    """The fields that a stock view gets from the simulation's functions, and the weight of its expressions."""
+    """The fields that a built-in view gets from the simulation's functions, and the weight of its expressions."""
     read = args.get("field")
     listed = args.get("fields", ())
     where = args.get("where")

@@ -20,7 +20,7 @@ from typing import Any, Protocol
 from msgspec import Raw
 from msgspec.structs import replace
 
-from livesteer.budget.scheduler import DEAR
+from livesteer.budget.scheduler import EXPENSIVE
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.boarding import Boarding
 from livesteer.gateway.flight import BOARDING, FOLLOWING, LANDED, SENT, STRANDED, Flight, Item
@@ -212,7 +212,7 @@ class Flights:
             batch.covers = dict.fromkeys(covers, b"")
         if from_frame and first.slow:
             batch.wanted_s = max(first.deadline - self._clock(), _QUIET_S)
-        if not first.stock:
+        if not first.builtin:
             item = first.items[0]
             args = Raw(codec.encode(first.items[0].plan.args))
             batch.ask = tree.Ask(batch.attempt, mark.serial, item.number, item.key, item.path, args, batch.wanted_s)
@@ -303,7 +303,7 @@ class Flights:
         took_s = now - tally.sent_at
         work_s = sum([it.cost_s for item in flight.items if (it := tally.answers[item.number])])
         usual_s = max(_STALE_S, run_state.vitals.step_s) + 3 * max(work_s, flight.work_s)
-        if flight.tries or took_s < usual_s or flight.bill.job.tier is DEAR:
+        if flight.tries or took_s < usual_s or flight.bill.job.tier is EXPENSIVE:
             return False
         admission = self._admission
         mark = tally.mark
@@ -366,7 +366,7 @@ class Flights:
         if tally.mark and now < flight.deadline and flight.rounds < _ROUNDS_MAX and self._run_state.heard:
             results = self._results_so_far(flight, tally)
             if Again in map(type, results):  # What has come is only a first round, and answers nothing yet.
-                if not flight.stock:
+                if not flight.builtin:
                     flight.absent |= self._run_state.everyone & ~(tally.answered | tally.skipped)
                 return self._next_round(flight, tally, results)
         followers = self._land(flight)
@@ -420,7 +420,7 @@ class Flights:
 
     def _next_round(self, flight: Flight, tally: Tally, results: list[Any]) -> None:
         if flight.rounds == _ROUNDS_MAX:
-            if flight.stock:  # Nodes have come and gone between its rounds.
+            if flight.builtin:  # Nodes have come and gone between its rounds.
                 return self._start_again(flight)
             raise BadRequest(f"the view asked for more than {_ROUNDS_MAX} further rounds")
         if tally.serial < 0 and flight.rounds == _BOUNDARY_ROUNDS_MAX:  # The mesh keeps changing between rounds.

@@ -18,19 +18,19 @@ from livesteer.gateway.budgets import Budgets
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.commands import Commands
 from livesteer.gateway.confirmed import Confirmed
-from livesteer.gateway.errands import Errands
 from livesteer.gateway.feed import LogFeed, OwnFeed
 from livesteer.gateway.flight import Flight
+from livesteer.gateway.forwarded_writes import ForwardedWrites
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.history import Forcings, read_history
 from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.past import defining
 from livesteer.gateway.past.service import Past
+from livesteer.gateway.persistent import Persistent
 from livesteer.gateway.presence import Presence
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
-from livesteer.gateway.standing import Standing
 from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
@@ -42,7 +42,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
 from livesteer.tree.children import Child, Children
-from livesteer.tree.convoy import Convoy
+from livesteer.tree.step_batcher import StepBatcher
 from livesteer.wire import api, tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Receipts
@@ -77,13 +77,13 @@ class Gateway:
         self._loop = asyncio.get_running_loop()
         self.children = Children(cluster, self, self._called)
         self.run_state = RunState(self.children, cluster)
-        self._convoy = Convoy(self.children, lambda departures: self.queries.boarding.follow(departures))
-        self.tallies = Tallies(self.children, self.index, self._convoy.add)
+        self._step_batcher = StepBatcher(self.children, lambda departures: self.queries.boarding.follow(departures))
+        self.tallies = Tallies(self.children, self.index, self._step_batcher.add)
         self.queries = Queries(cluster, self.run_state, self.tallies, self.counters)
-        self.standing = Standing(
+        self.persistent = Persistent(
             self.index, len(cluster.nodes), self.children, self.run_state, self.tallies, self.queries.admission
         )
-        self.subscriptions = Subscriptions(self.run_state, self.standing, self.handle, self.counters)
+        self.subscriptions = Subscriptions(self.run_state, self.persistent, self.handle, self.counters)
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
         self._confirmed = Confirmed(log, self.run_state)
         self._budgets = Budgets(log, cluster.budget_id)
@@ -94,7 +94,7 @@ class Gateway:
         self._tickets = Tickets(cluster, log, self.recorder)
         self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
         self._feed = LogFeed(log, self.recorder, self.spawn)
-        self._own_feed = OwnFeed(self._feed, self._convoy.take_along)
+        self._own_feed = OwnFeed(self._feed, self._step_batcher.take_along)
         self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder, self._ask_nodes)
         self.past.copies.seed = self.seed
         self._track_store = TrackStore(self.index, self.past)
@@ -106,7 +106,7 @@ class Gateway:
         mover = Mover(cluster, log, self.children, self.index, (self.blobs, self.past.copies))
         self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
         self.spawn(mover.keep_up())
-        log.courier = self._errands = Errands(cluster, self.index, self.spawn)
+        log.fast_path = self._forwarded_writes = ForwardedWrites(cluster, self.index, self.spawn)
         log.on_change = self._log_changed
         self._log_changed()
         await self.children.listen(cluster.gateways[self.index].tree, self.listen)
@@ -116,11 +116,11 @@ class Gateway:
         await self.past.close()
         self.children.close()
         self.subscriptions.shut()
-        self._convoy.close()
+        self._step_batcher.close()
         self.queries.close()
         self.tracks.close()
         self.recorder.close()
-        self._errands.close()
+        self._forwarded_writes.close()
         self.presence.close()
         self._blob_server.close()
         self.blobs.close()
@@ -194,7 +194,7 @@ class Gateway:
         return status.describe(self, 0, {})
 
     def held_back(self) -> dict[str, float]:
-        """The users whose next dear query or command has to wait, and for how many seconds at least."""
+        """The users whose next expensive query or command has to wait, and for how many seconds at least."""
         self.commands.bills.earn(asyncio.get_running_loop().time())  # No command may have come since the debt.
         schedulers = self.queries.admission.scheduler, self.commands.bills.scheduler
         waits = [it for scheduler in schedulers for it in scheduler.held_back().items()]
@@ -250,11 +250,11 @@ class Gateway:
             allowance = message.allowance
             run_state = self.run_state
             if not run_state.has_stations:
-                self._convoy.hear(message)
+                self._step_batcher.hear(message)
             current = message.attempt == run_state.attempt
             news = mark and allowance and current and run_state.take_boundary(mark, allowance)
-            if message.serial == tree.STANDING:
-                self.standing.take(message)
+            if message.serial == tree.PERSISTENT:
+                self.persistent.take(message)
             else:
                 self.tallies.take(child, message)
             if news:
@@ -285,9 +285,9 @@ class Gateway:
     def _called(self, link: Link, request: Any) -> None:
         if isinstance(request, tree.Bulk):
             self._blob_server.serve(link, request.request)
-        elif isinstance(request, tree.Errand):
+        elif isinstance(request, tree.ForwardedWrite):
             if not self.recorder.broken:
-                self.log.run_errand(request.request)
+                self.log.run_forwarded_write(request.request)
         else:
             self.spawn(self.services.get(type(request), self._log_server.serve)(link, request))
 

@@ -25,9 +25,9 @@ async def objects(recorder: Recorder, past: Past, request: api.Describe) -> api.
         with suppress(TimeoutError):
             await asyncio.wait_for(recorder.until(lambda: run_state.published), _FOR_RANKS * request.timeout_s)
         if not run_state.published:
-            await past.bearings.load()
-            if past.bearings.objects:
-                return api.Catalogue(request.id, past.bearings.objects)
+            await past.run_position.load()
+            if past.run_position.objects:
+                return api.Catalogue(request.id, past.run_position.objects)
     await recorder.until(lambda: run_state.published)
     return api.Catalogue(request.id, list(run_state.specs.values()))
 
@@ -47,7 +47,7 @@ async def orders(
         return await orders(log, recorder, past, tracks, request)
     copied = [*await tracks.orders(), *await tracks.waiting()] if past.copies.exists else []
     forgotten += [*[it for it in copied if it.ended_step is not None], *windows.kept_by_ranks(run_state.orders)]
-    if not past.bearings.orders.revision:  # Format 4 stored no list.
+    if not past.run_position.orders.revision:  # Format 4 stored no list.
         known = {it.index: it for it in copied if it.ended_step is None} | {it.index: it for it in live}
         live = [known[it] for it in sorted(known)]
     by_index = {it.index: it for it in forgotten if request.forgotten}

@@ -17,7 +17,7 @@ def with_regions_placed(
 ) -> dict[str, Any]:
     if spec.domain or command not in spec.commands:
         return args
-    if spec.commands[command].stock and args.keys() == {"field", "value"} and "field" not in spec.params:
+    if spec.commands[command].builtin and args.keys() == {"field", "value"} and "field" not in spec.params:
         args = {str(args["field"]): args["value"]}
     regions = [name for name, it in spec.commands[command].params.items() if it.type == "region"]
     spaces = [it for it in run if it.domain]

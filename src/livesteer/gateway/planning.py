@@ -2,7 +2,7 @@
 
 A query must be planned before `admission` can weigh it, and one such plan may take tens of milliseconds. So:
 
-1. A stock view's plan is kept, and a subscription or a repeated query pays for it once.
+1. A built-in view's plan is kept, and a subscription or a repeated query pays for it once.
 2. Making them takes at most a share of the loop's time, for each user and for all together. Beyond that, a query waits
    between two of its questions, and is refused at its deadline.
 

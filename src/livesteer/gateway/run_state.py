@@ -16,7 +16,7 @@ from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import DEFINE, Command
 from livesteer.model.errors import BadRequest, Resumed
 from livesteer.model.grid import grid_of
-from livesteer.model.orders import Orders
+from livesteer.model.monitors import Monitors
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import View, load_view
 from livesteer.tree.children import Children, Holding, total_areas
@@ -43,7 +43,7 @@ def _with_key(data: bytes) -> tuple[ObjectSpec, str]:
     return (spec := _decode_spec(data)), query_key(spec)
 
 
-class SentOrder(Struct, eq=False):
+class SentMonitor(Struct, eq=False):
     command: Command
     index: int = 0  # It is set once the order is logged.
 
@@ -61,8 +61,8 @@ class RunState:
         self.disputed: set[str] = set()
         self.budget = lambda: cluster.budget  # as it has been set. The ranks take a new one up a few steps later.
         self.timed_views: dict[bytes, float] = {}  # A rank takes so long for each view that is about to be recorded.
-        self.orders = Orders()  # in force. It is replaced at each change.
-        self.orders_sent: list[SentOrder] = []  # These went through this gateway, and may not have applied yet.
+        self.orders = Monitors()  # in force. It is replaced at each change.
+        self.monitors_sent: list[SentMonitor] = []  # These went through this gateway, and may not have applied yet.
         self.undefinings = 0  # Counts the times that a definition has gone, so that its name may mean something else.
         self._defined: frozenset[int] = frozenset()  # The definitions in force have these indices.
         self._orders_listed = b""
@@ -226,11 +226,11 @@ class RunState:
         found = map(_with_key, self._children.catalogue.held.former)
         return [(spec, key) for spec, key in found if spec.name == name and key != self.keys.get(name)]
 
-    def expected_orders(self) -> Orders:
+    def expected_monitors(self) -> Monitors:
         """As a command that is logged now will find them, unless another gateway's comes first."""
-        self.orders_sent = [it for it in self.orders_sent if not 0 < it.index <= self.applied]
-        orders = self.orders.copy() if self.orders_sent else self.orders
-        for it in self.orders_sent:
+        self.monitors_sent = [it for it in self.monitors_sent if not 0 < it.index <= self.applied]
+        orders = self.orders.copy() if self.monitors_sent else self.orders
+        for it in self.monitors_sent:
             orders.apply(it.index, it.command, self.step)
         return orders
 
@@ -296,7 +296,7 @@ class RunState:
         catalogue = children.catalogue  # A rank out of reach may have declared a deleted object again.
         if (listed := catalogue.held.orders) != self._orders_listed:
             self._orders_listed = listed
-            self.orders = codec.decoder(Orders).decode(listed) if listed else Orders()
+            self.orders = codec.decoder(Monitors).decode(listed) if listed else Monitors()
             before, self._defined = self._defined, frozenset([it.index for it in self.orders.of(DEFINE)])
             self.undefinings += not before <= self._defined
         self._take_objects(catalogue.objects + (catalogue.deleted if heard != self.everyone else ()), catalogue.deleted)

@@ -33,7 +33,7 @@ _WORK = {
 _ADVICE = {
     "upkeep": "call the library at fewer steps",
     "commands": "send fewer or smaller commands, cancel scheduled actions",
-    "frames": "use stock views in place of gathers and the simulation's own, put the arrays in steering.share",
+    "frames": "use built-in views in place of gathers and the simulation's own, put the arrays in steering.share",
     "answers": "ask less often or about smaller regions, give the mesh set_bounds, put the arrays in steering.share",
     "agents": "ask less often or about smaller regions, or leave each node a core for its agent",
     "orders": "forget some tracks or records, or take them at fewer steps",

@@ -26,9 +26,9 @@ from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.flight import QUEUED, Flight
 from livesteer.gateway.memory import Allowance, Memory
 from livesteer.gateway.offers import Offers
+from livesteer.gateway.persistent import Persistent
+from livesteer.gateway.persistent_topics import REVIEW_S, PersistentTopics
 from livesteer.gateway.run_state import RunState
-from livesteer.gateway.standing import Standing
-from livesteer.gateway.standing_topics import REVIEW_S, StandingTopics
 from livesteer.gateway.topics import Cadence, Subscriber, Topic, Update, query_for, questions_of
 from livesteer.model.errors import Overloaded, RankDied, Unavailable
 from livesteer.wire import api, codec, updates
@@ -45,11 +45,11 @@ Ask = Callable[[Caller, Any, Respond], Flight | None]
 
 
 class Subscriptions:
-    def __init__(self, run_state: RunState, standing: Standing, ask: Ask, counters: Counter[str]) -> None:
+    def __init__(self, run_state: RunState, persistent: Persistent, ask: Ask, counters: Counter[str]) -> None:
         self.topics: dict[bytes, Topic] = {}
         self._run_state = run_state
         self._ask = ask
-        self._admission = standing.admission
+        self._admission = persistent.admission
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._cadences: dict[Cadence, None] = {}
@@ -57,7 +57,7 @@ class Subscriptions:
         self._memory = Memory()  # for answers on their way, apart from what queries use
         self._callers: WeakValueDictionary[str, Caller] = WeakValueDictionary()
         self._condition = self._present_condition()
-        self._standing = StandingTopics(standing, self._patient, self._answered_unasked)
+        self._persistent = PersistentTopics(persistent, self._patient, self._answered_unasked)
         self._reviewed_at = 0.0
         self._sweeper: asyncio.Handle | None = None
         self._looker: asyncio.Handle | None = None
@@ -85,7 +85,7 @@ class Subscriptions:
                 del self._cadences[cadence], cadence.topic.cadences[cadence.every, cadence.interval_s]
                 if not cadence.topic.cadences:
                     del self.topics[cadence.topic.name]
-                    self._standing.withdraw(cadence.topic)
+                    self._persistent.withdraw(cadence.topic)
 
     def catch_up(self, subscriber: Subscriber) -> None:
         """Its sink can take the update that it is owed."""
@@ -209,7 +209,7 @@ class Subscriptions:
         if now > self._reviewed_at + REVIEW_S:
             self._reviewed_at = now
             self._change_payers()
-            self._standing.review(self.topics.values(), self._run_state.vitals.step_s, self._run_state.regular)
+            self._persistent.review(self.topics.values(), self._run_state.vitals.step_s, self._run_state.regular)
         self.run_state_changed()
 
     def _payer(self, topic: Topic) -> tuple[str, tuple[int, float]]:
@@ -244,7 +244,7 @@ class Subscriptions:
         run_state, now = self._run_state, self._loop.time()
         if (condition := self._present_condition()) != self._condition:
             self._condition = condition
-            self._standing.withdraw_all()
+            self._persistent.withdraw_all()
             for topic in self.topics.values():
                 topic.is_in_doubt = True
                 topic.rests_until = -math.inf
@@ -277,7 +277,7 @@ class Subscriptions:
                 if len(topic.cadences) > 1 and (cadence.every, cadence.interval_s) < self._payer(topic)[1]:
                     continue
                 if cadence.patience:  # Its answers have stopped coming.
-                    self._standing.withdraw(topic)
+                    self._persistent.withdraw(topic)
                 due[topic] = min(max(cadence.due_step, 0), due.get(topic, 1 << 62))
         return due
 
@@ -310,7 +310,7 @@ class Subscriptions:
         self._publish(topic, update, to_all=is_plain)
 
     def _answered_unasked(self, topic: Topic, response: Any) -> None:
-        self._counters["standing_answers"] += 1
+        self._counters["persistent_answers"] += 1
         self._publish(topic, Update(response, self._loop.time()), to_all=False)
 
     def _publish(self, topic: Topic, update: Update, to_all: bool) -> None:

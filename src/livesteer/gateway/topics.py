@@ -127,7 +127,7 @@ class Topic:
         self.job: Job | None = None  # what the budget took the last such query for
         self.is_in_doubt = False  # Something may have changed without a step, so it is to be asked for as it is now.
         self.stride = 0.0  # between the numbers of two steps, once that is known
-        self.barred_until = -math.inf  # from standing on the nodes
+        self.barred_until = -math.inf  # from persistent on the nodes
         self.rests_until = -math.inf  # after a failure
 
     @property

@@ -16,7 +16,7 @@ from livesteer.gateway.run_state import RunState
 from livesteer.gateway.track_store import TrackStore, version_of
 from livesteer.gateway.tracks import Tracks
 from livesteer.model.errors import SteeringError, Unavailable
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.tracks import windows
 from livesteer.tracks.finals import Offer
 from livesteer.tracks.tiles import bytes_of
@@ -50,7 +50,7 @@ class TrackCopies:
         self._searched: object = None  # This is what `_situation` was when the nodes were last asked for their offers.
 
     def follow(self) -> None:
-        """Call it when the orders may have changed."""
+        """Call it when the monitors may have changed."""
         if (not self._task or self._task.done()) and self._run_state.orders.revision:
             self._task = asyncio.ensure_future(self._keep_up())
 
@@ -83,16 +83,16 @@ class TrackCopies:
             return {"the forgotten tracks": self._trouble}  # The nodes have yet to say whether they hold any.
         return {f"the track {it.name!r}": self._trouble or _LEFT_OUT for it in self._left_earlier()} | unsaved
 
-    def _left(self) -> list[Order]:
+    def _left(self) -> list[Monitor]:
         return [it.order for it in self._store.offered if it.attempt == self._run_state.attempt]
 
-    def _left_earlier(self) -> list[Order]:
+    def _left_earlier(self) -> list[Monitor]:
         """The tracks that only an earlier attempt has left, and that the ranks don't have again."""
         kept = {index for _, index, _ in self._kept()}
         earlier = [it for it in self._unstored if it.attempt < self._run_state.attempt and it in self._store.offered]
         return [it.order for it in earlier if it.order.index not in kept]
 
-    def _kept(self) -> dict[_Key, Order]:
+    def _kept(self) -> dict[_Key, Monitor]:
         run_state = self._run_state
         return {
             (run_state.attempt, it.index, it.closed_step is not None or run_state.vitals.ended): it
@@ -140,7 +140,7 @@ class TrackCopies:
                     wait_s = _FINAL_RETRY_S if key[2] else _RETRY_S
                 self._due_at[key] = self._clock() + wait_s
 
-    async def _copy(self, order: Order, periods: float, is_final: bool) -> None:
+    async def _copy(self, order: Monitor, periods: float, is_final: bool) -> None:
         run_state, attempt = self._run_state, self._run_state.attempt
         step = run_state.step if order.closed_step is None else order.closed_step
         step -= 0 if is_final else int(periods * PERIOD_S / (run_state.vitals.step_s or 1.0))

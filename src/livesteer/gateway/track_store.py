@@ -23,7 +23,7 @@ from livesteer.gateway.past.coverage import Cover
 from livesteer.gateway.past.service import Past
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import Unavailable
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.past.store import Store
 from livesteer.tracks.finals import Offer
 from livesteer.tracks.mending import mend
@@ -43,7 +43,7 @@ _TRIES = 3
 
 
 class _Head(Struct, omit_defaults=True):
-    order: Order
+    order: Monitor
     attempt: int
     account: Account
     ended: bool
@@ -64,11 +64,11 @@ class TrackStore:
     @property
     def attempt(self) -> int:
         """The newest that has taken a step."""
-        return self._past.bearings.attempt
+        return self._past.run_position.attempt
 
     @property
     def is_catching_up(self) -> bool:
-        return self._past.bearings.is_catching_up
+        return self._past.run_position.is_catching_up
 
     def covers(self, copy: _Head | Sheet, wanted: Seen) -> Cover:
         return self._past.coverage.of(_extent(copy), wanted)
@@ -77,23 +77,23 @@ class TrackStore:
         """Tell the sheet which later steps and commands it lacks. If it `is_last`, the ranks can give no newer."""
         order, account = sheet.order, sheet.account
         if order.stopped_step is not None:
-            sheet.steps_behind = max(await self._past.bearings.owed_until(order.index) - order.stopped_step, 1)
+            sheet.steps_behind = max(await self._past.run_position.owed_until(order.index) - order.stopped_step, 1)
         elif order.ended_step is None and is_last:
             if not (sheet.ended and sheet.attempt >= self.attempt):
-                sheet.steps_behind = max(await self._past.bearings.owed_until(order.index) - 1 - account.step, 0)
+                sheet.steps_behind = max(await self._past.run_position.owed_until(order.index) - 1 - account.step, 0)
             sheet.lacks = await self._past.coverage.first_lacking(_extent(sheet), seen)
 
-    async def version(self, order: Order, attempt: int) -> Version:
+    async def version(self, order: Monitor, attempt: int) -> Version:
         """Of the copy that a majority of the gateways hold."""
         return (await self._copies.read(Store.holdings)).notes.get(_name_of(f"{order.index}.{attempt}", order), (0, 0))
 
-    async def orders(self) -> list[Order]:
+    async def orders(self) -> list[Monitor]:
         """Those that have a copy, each as its newest copy has it."""
         heads = await self._copies.read(lambda store: [*_heads_of_format_4(store), *_heads(store)])
         heads.sort(key=lambda it: (it.attempt, it.account.step))
         return list({it.order.index: it.order for it in heads if self._has_happened(it)}.values())
 
-    async def waiting(self) -> list[Order]:
+    async def waiting(self) -> list[Monitor]:
         """The tracks of this past whose final maps are still on the nodes, unless a later one has taken the name."""
         stored = await self.orders() if self.offered else []
         newest = {it.name: it.index for it in sorted(stored, key=lambda it: it.index) if it.closed_step is not None}
@@ -108,7 +108,7 @@ class TrackStore:
     async def read(self, name: str, index: int | None) -> Sheet | None:
         """With no index it is the newest track of that name, and an earlier one's copy never stands in for that."""
         if index is None:
-            await self._past.bearings.load()
+            await self._past.run_position.load()
             listed = await self._past.listed()
             newest = listed.live.get(name) or listed.ended.get(name)
             index = newest.index if newest and newest.kind == TRACK else None
@@ -130,7 +130,7 @@ class TrackStore:
             for it in await self._copies.read(_heads)
             if (it.order.index, it.order.step) == (sheet.order.index, sheet.order.step)
             and it.attempt < loss.attempt
-            and self._past.bearings.shares_past(it.attempt, sheet.attempt, min(it.account.step, loss.step))
+            and self._past.run_position.shares_past(it.attempt, sheet.attempt, min(it.account.step, loss.step))
         ]
         if heads and (copy := await self._load(max(heads, key=lambda it: (not _also_lacks(it, loss), it.attempt)))):
             await self._copies.here(lambda _: mend(sheet, loss, copy))
@@ -183,7 +183,7 @@ def _also_lacks(copy: _Head, loss: Loss) -> bool:
     return bool(copy.account.missed and copy.account.lost and copy.account.lost.step >= loss.step)
 
 
-def _name_of(key: str, order: Order) -> str:
+def _name_of(key: str, order: Monitor) -> str:
     return f"{_SHEET}{key}/{order.name}"
 
 
@@ -197,7 +197,7 @@ def _heads(store: Store) -> list[_Head]:
 
 
 def _heads_of_format_4(store: Store) -> list[_Head]:
-    decode = codec.decoder(tuple[Order, int, Account, bool, memoryview]).decode
+    decode = codec.decoder(tuple[Monitor, int, Account, bool, memoryview]).decode
     copies = (decode(it.data) for it in map(store.note, store.filled_notes("track/")) if it)
     return [_Head(order, attempt, account, ended, 0, 0) for order, attempt, account, ended, _ in copies]
 

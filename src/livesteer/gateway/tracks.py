@@ -24,7 +24,7 @@ from livesteer.model import bits
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.tracks import finals, snapshot, windows
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account
@@ -85,7 +85,7 @@ class Tracks:
         while self._held:
             self._held.popitem()[1].cancel()
 
-    async def fetch(self, caller: Caller, order: Order, attempt: int, seen: api.Seen, deadline: float) -> Sheet:
+    async def fetch(self, caller: Caller, order: Monitor, attempt: int, seen: api.Seen, deadline: float) -> Sheet:
         """With the commands in `seen`, and no older than the newest step that had been heard of at the call.
 
         `attempt` has listed that `order`. Another may have the same track at an earlier step, or not yet forgotten.
@@ -154,7 +154,7 @@ class Tracks:
                 run_state.is_current
                 and (run_state.attempt >= seen.attempt and run_state.applied >= seen.index)
                 and (run_state.step >= query.step_min or run_state.vitals.ended)
-                and run_state.expected_orders().live.get(name) == run_state.orders.live.get(name)
+                and run_state.expected_monitors().live.get(name) == run_state.orders.live.get(name)
             ),
             deadline,
         )
@@ -206,7 +206,7 @@ class Tracks:
                 raise (RankDied if is_dead else Unavailable)(run_state.why_no_step().partition(";")[0] + cure)
             await asyncio.sleep(_POLL_S)
 
-    async def _fetch(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> Sheet:
+    async def _fetch(self, caller: Caller, order: Monitor, seen: api.Seen, deadline: float) -> Sheet:
         """It starts again if ranks that can be heard are lacking, as when their station has died meanwhile."""
         run_state, tries = self._run_state, 0
         while True:
@@ -236,7 +236,7 @@ class Tracks:
     def _is_at_rest(self) -> bool:
         return self._run_state.vitals.ended or self._run_state.vitals.paused
 
-    async def _take(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> api.Reply | None:
+    async def _take(self, caller: Caller, order: Monitor, seen: api.Seen, deadline: float) -> api.Reply | None:
         """None if the run has stopped meanwhile."""
         answered: asyncio.Future[api.Response] = self._loop.create_future()
 
@@ -255,7 +255,7 @@ class Tracks:
         raise response.error()
 
     async def _collect(
-        self, order: Order, attempt: int, reader: int, step: int | None, deadline: float, size: int = 0
+        self, order: Monitor, attempt: int, reader: int, step: int | None, deadline: float, size: int = 0
     ) -> tuple[Sheet | None, int]:
         """With the ranks that it lacks. The first question asks for no tiles, and finds the step and the accounts.
 

@@ -98,7 +98,7 @@ def preload(kind: str) -> None:
         import_module(f"livesteer.{module}")
     if kind != "log":  # or the first queries would pay for these imports, out of the budget
         for objects in TRAITS:
-            import_module("livesteer.views").stock_views(objects)
+            import_module("livesteer.views").builtin_views(objects)
     if kind == "agent":
         import_module("numpy.ma")  # which NumPy would import during the first query
     system.settle()

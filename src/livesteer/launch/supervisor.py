@@ -139,7 +139,7 @@ class Supervisor:
                 if not self._ending:
                     self._start_those_due()
                 if self._control and self._control in ready:
-                    self._take_orders(self._control)
+                    self._take_monitors(self._control)
         finally:
             self._end_all()
 
@@ -222,7 +222,7 @@ class Supervisor:
         logger.warning("%s %s; starting it again in %.1f s", name, describe_exit(code), pause_s)
         self._due[name] = now + pause_s
 
-    def _take_orders(self, control: socket.socket) -> None:
+    def _take_monitors(self, control: socket.socket) -> None:
         try:
             data = control.recv(1 << 16)
             *lines, self._unread = (self._unread + data).split(b"\n")

@@ -6,8 +6,9 @@ that gateway's record and decides again. Answers leave only after the store has 
 always follows the sync. Requests that arrive during a round share the next one.
 
 A lost race costs a sync. So while the disks are slow, gateways send their commands and outcomes to one of them, as
-*errands*. The sender keeps each in its queue, and answers it once the log shows it to be a repeat. If that takes too
-long, it writes the request itself. So nothing rests on which gateway writes, or on an errand's arrival.
+*forwarded writes*. The sender keeps each in its queue, and answers it once the log shows it to be a repeat. If that
+takes too long, it writes the request itself. So nothing rests on which gateway writes, or on a forwarded write's
+arrival.
 
 Nothing here uses a thread, a wall clock or randomness, so it runs unchanged in virtual time.
 """
@@ -50,15 +51,18 @@ POLL_S = 0.25
 PATIENCE_S = 5.0  # A batch that keeps losing its position to other gateways is tried for so long.
 LOSSES_BEFORE_CLAIM = 2
 CLAIM_S = 0.1  # A gateway that has claimed a turn is waited for at most so long.
-ERRAND_S, ERRAND_SYNCS = 0.2, 6  # An errand is waited for so many seconds, plus the time of so many syncs.
+FORWARDED_WRITE_S, FORWARDED_WRITE_SYNCS = (
+    0.2,
+    6,
+)  # A forwarded write is waited for so many seconds, plus the time of so many syncs.
 
 Answered = Callable[[asyncio.Future[Any]], None]
 logger = logging.getLogger(__name__)
 
 
-class Courier(Protocol):
-    def send(self, errand: bytes) -> bool:
-        """Whether it has gone to a gateway, which gives it to `run_errand`."""
+class FastPath(Protocol):
+    def send(self, forwarded_write: bytes) -> bool:
+        """Whether it has gone to a gateway, which gives it to `run_forwarded_write`."""
 
     def missed(self) -> None: ...
 
@@ -83,7 +87,7 @@ class _Save(Struct, array_like=True, tag=True):
     outcomes: list[Outcome]
 
 
-_decode_errand = msgspec.msgpack.Decoder(_Submit | _Save).decode
+_decode_forwarded_write = msgspec.msgpack.Decoder(_Submit | _Save).decode
 
 
 class _Request(Struct):
@@ -92,7 +96,7 @@ class _Request(Struct):
     future: asyncio.Future[Any]
     alone: bool = False  # True if it reads stored history, so that no other request may come before it in its record.
     answered: Answered | None = None
-    errand_until: float = 0.0  # The request is left to another gateway until then.
+    forwarded_write_until: float = 0.0  # The request is left to another gateway until then.
 
     def settle(self, answer: Any) -> None:
         if not self.future.done():
@@ -122,7 +126,7 @@ class CommandLog(Committed):
         self.problem = ""  # It says why the last round failed, if it did.
         self.refusal = ""  # It says why the store was not opened, if it wasn't.
         self.marker: Marker | None = None  # The log owns any marker that it is given.
-        self.courier: Courier | None = None
+        self.fast_path: FastPath | None = None
         self.conflicts = 0  # So many rounds have been lost to another gateway.
         self._writer = writer
         self._loop = asyncio.get_running_loop()
@@ -196,20 +200,24 @@ class CommandLog(Committed):
         known = self._state.clients.get(submission.client)
         if known and known.has_shed(submission.seq) and self._worker and len(self._lookups) < LOOKUPS_MAX:
             return self._look_up(replace(submission, body=None), known.position, answered)
-        return self._submit(submission, answered, _Submit.of(submission) if self._sends_errands else None)
+        return self._submit(submission, answered, _Submit.of(submission) if self._sends_forwarded_writes else None)
 
-    def _submit(self, submission: Submission, answered: Answered | None, errand: Struct | None) -> asyncio.Future[int]:
+    def _submit(
+        self, submission: Submission, answered: Answered | None, forwarded_write: Struct | None
+    ) -> asyncio.Future[int]:
         refusal = submission.refusal
         size = 4 * min(len(refusal.message), MESSAGE_CHARS_MAX) if refusal else len(submission.body or b"")
         size = min(size, ENTRY_BYTES_MAX) + len(submission.client) + 128
-        return self._enqueue(lambda draft: draft.submit(submission), size, answered=answered, errand=errand)
+        return self._enqueue(
+            lambda draft: draft.submit(submission), size, answered=answered, forwarded_write=forwarded_write
+        )
 
     @property
-    def _sends_errands(self) -> bool:
-        return self.courier is not None and self.store.commit_s > SLOW_SYNC_S
+    def _sends_forwarded_writes(self) -> bool:
+        return self.fast_path is not None and self.store.commit_s > SLOW_SYNC_S
 
-    def run_errand(self, data: bytes) -> None:
-        it = _decode_errand(data)
+    def run_forwarded_write(self, data: bytes) -> None:
+        it = _decode_forwarded_write(data)
         if isinstance(it, _Save):
             size = sum(map(outcome_bytes, it.outcomes))
             done = self._enqueue(lambda draft: draft.save(it.attempt, it.outcomes), size, reserved=True)
@@ -250,8 +258,10 @@ class CommandLog(Committed):
         return await self._save(attempt, batch, size)
 
     def _save(self, attempt: int, outcomes: list[Outcome], size: int) -> asyncio.Future[int]:
-        errand = _Save(attempt, outcomes) if self._sends_errands else None
-        return self._enqueue(lambda draft: draft.save(attempt, outcomes), size, reserved=True, errand=errand)
+        forwarded_write = _Save(attempt, outcomes) if self._sends_forwarded_writes else None
+        return self._enqueue(
+            lambda draft: draft.save(attempt, outcomes), size, reserved=True, forwarded_write=forwarded_write
+        )
 
     async def begin_attempt(
         self,
@@ -334,7 +344,7 @@ class CommandLog(Committed):
         alone: bool = False,
         reserved: bool = False,
         answered: Answered | None = None,
-        errand: Struct | None = None,
+        forwarded_write: Struct | None = None,
     ) -> asyncio.Future[Any]:
         """The run's own requests are `reserved`: they have room that clients can't fill."""
         request = _Request(decide, size, self._loop.create_future(), alone, answered)
@@ -344,8 +354,10 @@ class CommandLog(Committed):
         elif len(self._queue) >= room * QUEUE_MAX or self._queue_bytes + size > room * QUEUE_BYTES_MAX:
             request.settle(Unavailable("too many requests are waiting for the command log; try again"))
         else:
-            if errand and self.courier and self.courier.send(msgspec.msgpack.encode(errand)):
-                request.errand_until = self._loop.time() + ERRAND_S + ERRAND_SYNCS * self.store.commit_s
+            if forwarded_write and self.fast_path and self.fast_path.send(msgspec.msgpack.encode(forwarded_write)):
+                request.forwarded_write_until = (
+                    self._loop.time() + FORWARDED_WRITE_S + FORWARDED_WRITE_SYNCS * self.store.commit_s
+                )
             self._queue.append(request)
             self._queue_bytes += size
             self._wake.set()
@@ -367,7 +379,7 @@ class CommandLog(Committed):
                     await self._vet()
                     self._adopt(await self._read(self.store, self.run_id, self._writer))
                 if self._queue:
-                    await (self._follow_errands() if self._queue[0].errand_until else self._commit())
+                    await (self._follow_forwarded_writes() if self._queue[0].forwarded_write_until else self._commit())
                 else:
                     await self._catch_up()
                     if self.marker:  # The gateway that acked these records may be lost with its marks.
@@ -394,34 +406,34 @@ class CommandLog(Committed):
             async with asyncio.timeout(timeout_s):
                 await self._wake.wait()
 
-    async def _follow_errands(self) -> None:
+    async def _follow_forwarded_writes(self) -> None:
         """Answers those at the front of the queue that the log now holds, or waits for the first."""
         if self._heard > self.position:
             await self._catch_up()
-        if answers := self._answers_to_errands():
+        if answers := self._answers_to_forwarded_writes():
             if self.marker:
                 await self.marker.advance(self.position, self._state.link, self.head)
             return self._apply([], answers)
-        if not (until := self._queue[0].errand_until) or self._heard > self.position:
+        if not (until := self._queue[0].forwarded_write_until) or self._heard > self.position:
             return
         if (left_s := until - self._loop.time()) > 1e-4:
             return await self._sleep(left_s)
         await self._catch_up()  # The watch may have missed it.
-        if not self._answers_to_errands() and self.courier:
-            self.courier.missed()
+        if not self._answers_to_forwarded_writes() and self.fast_path:
+            self.fast_path.missed()
             for request in self._queue:
-                request.errand_until = 0.0
+                request.forwarded_write_until = 0.0
 
-    def _answers_to_errands(self) -> list[Any]:
+    def _answers_to_forwarded_writes(self) -> list[Any]:
         answers = []
         draft = Draft(self._state)
-        for request in takewhile(lambda it: it.errand_until, self._queue):
+        for request in takewhile(lambda it: it.forwarded_write_until, self._queue):
             try:
                 answer = request.decide(draft)
             except Refused as refusal:
                 answer = refusal
             except SteeringError:  # The error stands only if the state is the newest, as a round finds out.
-                request.errand_until = 0.0
+                request.forwarded_write_until = 0.0
                 break
             if not draft.is_empty:
                 break
@@ -468,7 +480,7 @@ class CommandLog(Committed):
         size = 0
         while len(answers) < len(self._queue) and size < BATCH_BYTES_MAX:
             request = self._queue[len(answers)]
-            if request.errand_until or (request.alone and answers):
+            if request.forwarded_write_until or (request.alone and answers):
                 break
             try:
                 answer = request.decide(draft)

@@ -37,7 +37,7 @@ from livesteer.model.entries import (
 )
 from livesteer.model.errors import BadRequest
 from livesteer.model.lineage import Lineage
-from livesteer.model.orders import Orders
+from livesteer.model.monitors import Monitors
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -157,7 +157,7 @@ def _make_room_for_firings(draft: Draft, progress: Progress) -> list[bytes]:
     The checkpoint has all that such a firing said, so it is logged again. The lost commands that it overtook have
     not applied, and are skipped.
     """
-    orders = codec.decoder(Orders).decode(progress.orders) if progress.orders else Orders()
+    orders = codec.decoder(Monitors).decode(progress.orders) if progress.orders else Monitors()
     alarms = {it.state.get("index"): it for it in (*orders.live.values(), *orders.ended.values())}
     steps = {it.index: it.step for it in progress.known_outcomes() if it.action}
     lacking = range(draft.head + 1, max(orders.ahead, default=0) + 1)
@@ -372,7 +372,7 @@ def _check_actions(draft: Draft, progress: Progress, revise: Container[int]) -> 
 
 def _check_firings(draft: Draft, progress: Progress, skipped: frozenset[int]) -> None:
     """Those that ran ahead of their entries are beyond the checkpoint's index, so nothing else compares them."""
-    ahead = codec.decoder(Orders).decode(progress.orders).ahead if progress.orders else {}
+    ahead = codec.decoder(Monitors).decode(progress.orders).ahead if progress.orders else {}
     for index in sorted(skipped.intersection(ahead)):
         raise _contradiction(f"it has applied command {index}, which is to be skipped")
     for index in sorted((draft.state.actions.keys() & draft.state.with_orders) - ahead.keys() - skipped):

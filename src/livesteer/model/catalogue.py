@@ -17,7 +17,7 @@ FORMER_MAX, _FORMER_BYTES_MAX = 16, 128 << 10
 
 
 class Held(Struct, frozen=True, array_like=True):
-    """The orders, and what a gateway needs to know of their older answers, which the agents may still hold."""
+    """The monitors, and what a gateway needs to know of their older answers, which the agents may still hold."""
 
     orders: bytes
     former: tuple[bytes, ...] = ()  # declarations that are gone
@@ -35,14 +35,14 @@ class Catalogue(Struct, frozen=True, array_like=True):
     objects: tuple[bytes, ...] = ()  # encoded ObjectSpecs
     deleted: tuple[bytes, ...] = ()
     step: int = -1  # the run had reached it, so a command for one of these must not apply earlier
-    orders: tuple[int, bytes | Held] = (0, b"")  # a revision of the `Orders`, and those encoded; see `held`
+    orders: tuple[int, bytes | Held] = (0, b"")  # a revision of the `Monitors`, and those encoded; see `held`
 
     @property
     def held(self) -> Held:
         return it if isinstance(it := self.orders[1], Held) else Held(it)
 
     def holding(self, former: tuple[bytes, ...]) -> Catalogue:
-        """Most runs have no former declarations, and send only the orders."""
+        """Most runs have no former declarations, and send only the monitors."""
         revision, encoded = self.orders[0], self.held.orders
         return replace(self, orders=(revision, Held(encoded, former) if former else encoded))
 
@@ -59,7 +59,7 @@ def newest(catalogues: list[Catalogue]) -> Catalogue:
 
 
 def with_former(catalogue: Catalogue, before: Catalogue) -> Catalogue:
-    """Adds the newest declarations that have gone, by now or `before`, of objects that the orders may name."""
+    """Adds the newest declarations that have gone, by now or `before`, of objects that the monitors may name."""
     held, orders = before.held, catalogue.held.orders
     if not orders or not (gone := set(before.objects).difference(catalogue.objects)):
         return catalogue.holding(held.former)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from livesteer.model.entries import DEFINE, Command
 from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import program_of
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.model.spec import Field, ObjectSpec
 
 UNIT_CHARS_MAX = 100
@@ -30,7 +30,7 @@ def define(spec: ObjectSpec, name: str, expression: str, unit: str) -> Command:
     return Command("", DEFINE, args | {"program": program_of(spec, expression)})
 
 
-def with_definitions(spec: ObjectSpec, definitions: Iterable[Order]) -> ObjectSpec:
+def with_definitions(spec: ObjectSpec, definitions: Iterable[Monitor]) -> ObjectSpec:
     """With these in place of any that it had. A field that the solver has declared since keeps its name."""
     fields = {name: field for name, field in spec.fields.items() if name not in spec.defined}
     own = [it for it in definitions if it.object == spec.name and it.name not in fields and spec.traits.spatial]

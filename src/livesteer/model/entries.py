@@ -17,6 +17,7 @@ from enum import StrEnum
 from hashlib import blake2b
 from typing import Any, Literal, get_args
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -34,13 +35,13 @@ BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes t
 SCHEDULES_MAX = 1000  # whose actions have yet to run
 GROUP, SCHEDULE, CANCEL = "all", "schedule", "cancel"  # the commands of the run itself, whose key is empty
 DEFINE, TRACK, RECORD, ALARM, FORGET = "define", "track", "record", "alarm", "forget"  # and those of `model.orders`
-ORDER_KINDS = frozenset({DEFINE, TRACK, RECORD, ALARM, FORGET})
+MONITOR_KINDS = frozenset({DEFINE, TRACK, RECORD, ALARM, FORGET})
 FOLLOW = "follow"  # has a parameter follow a series of `times` and `values`
 PLAN_POINTS_MAX = 1_000_000
 PAUSING = PAUSE, ADVANCE, PROCEED = "pause", "advance", "proceed"
 PAUSE_S_DEFAULT, PAUSE_S_MAX = 600.0, 7 * 86_400.0
 KINDS = frozenset(
-    {GROUP, SCHEDULE, CANCEL, FOLLOW, *PAUSING, *ORDER_KINDS}
+    {GROUP, SCHEDULE, CANCEL, FOLLOW, *PAUSING, *MONITOR_KINDS}
 )  # what this release can read, besides objects' commands
 LOST = "lost"  # stands in the history for a command that a restored log lacks, and its checkpoint holds
 STOP = "stop"  # the effect that ends a job, and so is not given again to a later attempt
@@ -74,7 +75,7 @@ class Command(Struct, frozen=True, omit_defaults=True):
     logged_at: float = 0.0  # Unix time
     effects: tuple[str, ...] = ()
     checked: bool = False
-    stock: bool = False
+    builtin: bool = msgspec.field(default=False, name="stock")
     blob: Blob | None = None
     parts: tuple[Command, ...] = ()
     more_blobs: tuple[Blob, ...] = ()  # after `blob`
@@ -135,7 +136,7 @@ class Cause(StrEnum):
     DECLARATION = "declaration"  # the object, command, field, parameter or unit is not declared as it was
     INPUT = "input"  # its values, ids or region don't fit what the ranks hold
     SCHEDULE = "schedule"  # the schedule or plan can't be kept, or there is none to cancel
-    PAUSE = "pause"  # the run may not stand, or is not standing
+    PAUSE = "pause"  # the run may not stand, or is not paused
     ORDER = "order"  # its name is taken, there is no room for it, or there is none to forget
 
 
@@ -167,7 +168,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     revised: bool = False  # a resume with `revise` or `skip` has changed it, and this is the new version
     cause: Cause | None = None  # if it was rejected or failed; formats 1 to 3 don't say
     part: int = 0  # the place, from 1, of the command at which a group ended, or of its first that fell short
-    undone: bool = False  # the stock commands before that one were taken back
+    undone: bool = False  # the built-in commands before that one were taken back
     ranks_in_all: int = 0  # if the solver's code raised: how many ranks that attempt had
     changed: tuple[str, ...] | None = None  # if it failed: each "object.field" that it has left edited, on any rank
     shortfall: Shortfall | None = None  # if it was partial, and all ranks were heard
@@ -253,7 +254,7 @@ class Progress(Struct, frozen=True):
     units: dict[str, dict[str, str]] = {}  # of `values`
     kinds: list[str] = []  # that a reader must know
     plans: dict[int, Plan] = {}  # by index
-    orders: bytes = b""  # an encoded `Orders`, if there has been any
+    orders: bytes = b""  # an encoded `Monitors`, if there has been any
     duties: dict[str, bytes] = {}  # what the ranks have worked out for them
     names: list[int] = []  # of the newest entries, by `name_of`, for a log that is restored from before them
     lineage: Lineage | None = None  # formats 1 to 4 have none

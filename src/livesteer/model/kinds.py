@@ -26,10 +26,10 @@ class Traits(Struct, frozen=True, kw_only=True):
     on_walls: bool = False  # Values may lie on the domain's walls, so a region that reaches a wall holds them.
     associations: tuple[str, ...] = ("element",)  # What a field's values may belong to.
 
-    views: dict[str, str]  # The stock views, within `livesteer.views`.
+    views: dict[str, str]  # The built-in views, within `livesteer.views`.
     pieces: str  # The class of what a node holds of it.
     published: str  # The function by which an agent makes those pieces from frames.
-    commands: str = ""  # The stock commands' parameters and stagers, by name.
+    commands: str = ""  # The built-in commands' parameters and stagers, by name.
     chunks: str = ""  # The class that cuts those pieces up for a gather.
     is_audited: bool = False  # The ranks check together that each of its items has one owner.
     columns: tuple[tuple[str, str, str], ...] = ()  # Of a gather's table: name, type, and any second dimension.

@@ -60,7 +60,7 @@ def revise(spec: ObjectSpec, guess: Guess | None, outlines: Sequence[Any], silen
     finer = boxes[boxes[:, _LEVEL] > 0]
     if len(finer) > BOXES_MAX:
         raise BadRequest(
-            f"the finer levels of {spec.name} form over {BOXES_MAX} boxes; ask a stock view about a smaller region"
+            f"the finer levels of {spec.name} form over {BOXES_MAX} boxes; ask a built-in view about a smaller region"
         )
     fingerprint = _native.fingerprint(finer)
     if guess:

@@ -244,7 +244,7 @@ def _field(spec: ObjectSpec, name: str, param: Param, value: Any) -> str:
     if not isinstance(value, str) or not (param.expression or value in spec.fields):
         raise BadRequest(f"{spec.name} has no field {brief(value)}; {offer('fields', spec.fields)}")
     if value in spec.defined and not param.expression:
-        raise BadRequest(f"{brief(value)} is a definition, which only stock views and gathers can read")
+        raise BadRequest(f"{brief(value)} is a definition, which only built-in views and gathers can read")
     return value
 
 

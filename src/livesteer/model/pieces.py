@@ -134,7 +134,7 @@ class PointsPieces:
         return _Index(self.spec, self._tables, [np.flatnonzero(~table.ghost) for table in self._tables])
 
     def only(self, chosen: list[np.ndarray]) -> PointsPieces:
-        """Some rows of each part. Sorting millions of points takes long, and the stock views need only a few."""
+        """Some rows of each part. Sorting millions of points takes long, and the built-in views need only a few."""
         pieces = copy(self)
         pieces._index = _Index(self.spec, self._tables, chosen)
         return pieces

@@ -23,7 +23,7 @@ def followable(spec: ObjectSpec, name: Any) -> Param:
         raise BadRequest(f"{spec.name} has no parameter {brief(name)}; {params.offer('parameters', spec.params)}")
     if (param := spec.params[name]).type != "float":
         raise BadRequest(f"only a float can follow a series, and {name} is of type {param.type}; schedule its changes")
-    if not spec.commands["set"].stock:
+    if not spec.commands["set"].builtin:
         raise BadRequest(f"{spec.name} has a command `set` of its own, which a series would bypass; schedule that")
     return param
 

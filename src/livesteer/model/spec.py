@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from typing import Any, Literal
 
+import msgspec
 from msgspec import Struct, msgpack
 
 from livesteer.model.errors import BadRequest, UsageError
@@ -29,7 +30,7 @@ class Param(Struct, frozen=True):
     nullable: bool = False
     max_bytes: int | None = None  # of a text, in UTF-8
     max_items: int | None = None  # of an array, a point or a region's bounds
-    expression: bool = False  # of a stock view's field: an expression may stand in its place
+    expression: bool = False  # of a built-in view's field: an expression may stand in its place
 
 
 class Field(Struct, frozen=True):
@@ -71,7 +72,7 @@ class CommandSpec(Struct, frozen=True):
     params: dict[str, Param]
     effects: tuple[str, ...] = ()
     checked: bool = False
-    stock: bool = False
+    builtin: bool = msgspec.field(default=False, name="stock")
     doc: str = ""
     cost_s: float | None = None  # The solver says that one call takes so long, with its reactions.
 

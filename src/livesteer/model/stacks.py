@@ -193,7 +193,7 @@ class Stack:
 
     @property
     def true_area(self) -> Any:
-        """As in stock sums: a volume in 3-D, and in m² on a mesh in degrees. It broadcasts to `shape`."""
+        """As in built-in sums: a volume in 3-D, and in m² on a mesh in degrees. It broadcasts to `shape`."""
         if not self.globe:
             return self.cell_area
         (width, height, *depth), y = self.spacing, self.centres[1]

@@ -63,7 +63,7 @@ class View:
     """
 
     params: ClassVar[dict[str, Param]] = {}
-    in_ranks: ClassVar[bool] = False  # whether ranks may answer it from their live arrays, as they may stock views
+    in_ranks: ClassVar[bool] = False  # whether ranks may answer it from their live arrays, as they may built-in views
     plans_slowly: ClassVar[bool] = False  # If so, a gateway holds a query back until the view `is_ready` for it.
 
     def is_ready(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> bool:

@@ -8,7 +8,7 @@ _WITNESS = 1 << 38  # is added to the alarm's index
 
 
 def parts_of(index: int, order: dict[str, Any]) -> list[tuple[int, dict[str, Any]]]:
-    """An order's index and arguments, and then those of its witness if it has one."""
+    """A monitor's index and arguments, and then those of its witness if it has one."""
     if "witness" not in order:
         return [(index, order)]
     return [(index, order), (index + _WITNESS, witness_of(order) | order["witness"])]

@@ -1,4 +1,4 @@
-"""Which steps an order owes: all that were due, from its first to the furthest that the run is known to have reached.
+"""Which steps a monitor owes: all that were due, from its first to the furthest that the run is known to have reached.
 
 Each stored step names the due step before it, which shows the gaps up to the last that is held. Nothing follows that
 one, so `after_last` works out what is lacking there. Series and alarms both go by it.
@@ -26,7 +26,7 @@ class Reach(Struct, frozen=True):
 
 
 class Owed(NamedTuple):
-    """One order's due steps."""
+    """One monitor's due steps."""
 
     last_step: int | None = None  # that may have been due
     every: int = 1

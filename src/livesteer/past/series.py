@@ -1,4 +1,4 @@
-"""Reads one order's past from a store, along the attempts that lead to the one that lives."""
+"""Reads one monitor's past from a store, along the attempts that lead to the one that lives."""
 
 from __future__ import annotations
 
@@ -22,7 +22,7 @@ Lineage = list[tuple[int, int]]  # attempts, oldest first, each with the last of
 
 
 class Subject(NamedTuple):
-    """An order, as far as reading needs it."""
+    """A monitor, as far as reading needs it."""
 
     name: str
     order: int

@@ -9,15 +9,15 @@ from pathlib import Path
 from time import monotonic
 
 from livesteer._native import arrive
-from livesteer.frames import standing
-from livesteer.frames.board import CATALOGUE, LISTENER, PLACES, STANDING, STANDING_UNTIL, Board
+from livesteer.frames import persistent
+from livesteer.frames.board import CATALOGUE, LISTENER, PERSISTENT, PERSISTENT_UNTIL, PLACES, Board
 from livesteer.frames.folder import other_release
 from livesteer.frames.late_bell import LateBell
 from livesteer.frames.outbox import PLACE, Outbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.release import refusal
-from livesteer.rank.standing import StandingQuestions
+from livesteer.rank.persistent import PersistentQuestions
 from livesteer.wire import codec
 
 _UNSEEN_S = 10.0
@@ -31,8 +31,8 @@ class Node:
         self._folder, self._attempt, self._rank, self._size = writer.folder, attempt, rank, size
         self._writer, self._gateways, self._catalogue = writer, gateways, Catalogue()
         self._catalogues, self._late_bell = 0, LateBell(self._folder.path)
-        self.standing: StandingQuestions | None = None
-        self._standing_word = 0
+        self.persistent: PersistentQuestions | None = None
+        self._persistent_word = 0
         self._open()
 
     def _open(self) -> None:
@@ -68,12 +68,12 @@ class Node:
         self._writer.follow_agent(self._move)
         return self.board is not board
 
-    def follow_standing(self, now: float) -> None:
-        word = self.ints[STANDING] if self.board.floats[STANDING_UNTIL] > now else 0
-        if word != self._standing_word:
-            self._standing_word = word
-            sets = standing.read(self._folder.path, self._attempt) if word else None
-            self.standing = StandingQuestions(sets) if sets else None
+    def follow_persistent(self, now: float) -> None:
+        word = self.ints[PERSISTENT] if self.board.floats[PERSISTENT_UNTIL] > now else 0
+        if word != self._persistent_word:
+            self._persistent_word = word
+            sets = persistent.read(self._folder.path, self._attempt) if word else None
+            self.persistent = PersistentQuestions(sets) if sets else None
 
     def _move(self) -> None:
         old_outbox = self.outbox

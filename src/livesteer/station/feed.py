@@ -3,7 +3,8 @@
 An agent's want stays open until it has been sent a whole batch's worth. So a trickle of commands needs no word from the
 agent, and one that has frozen is sent little.
 
-Entries wait for a convoy. In a large cell one agent in turn gets each at once, since the ballot carries it to the rest.
+Entries wait for a step batcher. In a large cell one agent in turn gets each at once, since the ballot carries it to the
+rest.
 """
 
 from __future__ import annotations

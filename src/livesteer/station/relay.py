@@ -13,7 +13,7 @@ from collections.abc import Callable
 from livesteer.model import bits
 from livesteer.tree import fanout
 from livesteer.tree.children import Child, Children
-from livesteer.tree.convoy import Convoy
+from livesteer.tree.step_batcher import StepBatcher
 from livesteer.views import batch as batches
 from livesteer.wire import tree
 from livesteer.wire.link import Link
@@ -41,13 +41,17 @@ class Relay:
     """`before_answers` is called before any go up. `links` gives those to all the gateways."""
 
     def __init__(
-        self, children: Children, convoy: Convoy, before_answers: Callable[[], None], links: Callable[[], list[Link]]
+        self,
+        children: Children,
+        step_batcher: StepBatcher,
+        before_answers: Callable[[], None],
+        links: Callable[[], list[Link]],
     ) -> None:
         self._links = links
         self._children = children
         self._before_answers = before_answers
         self._loop = asyncio.get_running_loop()
-        self._convoy = convoy
+        self._step_batcher = step_batcher
         self._gateways: dict[int, Link] = {}
         self._open: dict[_Key, Collection] = {}
         self._holding: dict[_Key, Collection] = {}
@@ -56,7 +60,7 @@ class Relay:
     def ask(self, gateway: Link, batch: tree.Batch) -> None:
         self._gateways[batch.gateway] = gateway
         if batch.serial == tree.BOUNDARY:
-            return self._convoy.add(batch)
+            return self._step_batcher.add(batch)
         wanted = {key: bits.unpack(cover) for key, cover in batch.covers.items()}
         asked, skipped, found = fanout.send(self._children, batch, wanted)
         key = (batch.gateway, batch.serial, batch.number)
@@ -76,11 +80,11 @@ class Relay:
         self._gateways[stand.gateway] = gateway
         children = self._children
         for child in children.holders_of(stand.attempt) if isinstance(stand, tree.Recall) else children.current:
-            self._convoy.take_along(child.link, stand)
+            self._step_batcher.take_along(child.link, stand)
 
     def take(self, child: Child, answers: tree.Answers) -> None:
         if answers.serial != tree.TURN:
-            self._convoy.hear(answers)
+            self._step_batcher.hear(answers)
         key = (answers.gateway, answers.serial, answers.asked[1])
         collection = self._open.get(key)
         if collection is None:
@@ -93,7 +97,7 @@ class Relay:
         collection.size += sum(map(len, answers.records))
         if not collection.waiting:
             del self._open[key]
-            if answers.serial == tree.STANDING:  # An earlier step that came after this one would be a gap.
+            if answers.serial == tree.PERSISTENT:  # An earlier step that came after this one would be a gap.
                 for earlier in [it for other, it in self._holding.items() if other[:2] == key[:2] and other < key]:
                     self._send(earlier)
         else:
@@ -115,7 +119,7 @@ class Relay:
                     self._send(collection)
 
     def close(self) -> None:
-        self._convoy.close()
+        self._step_batcher.close()
         if self._timer:
             self._timer.cancel()
 

@@ -17,8 +17,8 @@ from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
 from livesteer.tree import topology
 from livesteer.tree.children import Child, Children, total_areas
-from livesteer.tree.convoy import Convoy
 from livesteer.tree.outcomes import ReceiptRelay
+from livesteer.tree.step_batcher import StepBatcher
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 from livesteer.wire.link import Link
@@ -48,9 +48,9 @@ class Station:
         cluster = self._cluster
         self._loop = asyncio.get_running_loop()
         self._linked_at = self._loop.time() + cluster.silence_s
-        convoy = Convoy(self._children, self._tell)
-        self._feed = Feed(convoy.take_along)
-        self._relay = Relay(self._children, convoy, self._speak_first, self._links)
+        step_batcher = StepBatcher(self._children, self._tell)
+        self._feed = Feed(step_batcher.take_along)
+        self._relay = Relay(self._children, step_batcher, self._speak_first, self._links)
         await self._children.listen(cluster.all_stations[self._index], self._listen)
         name = f"station{self._index}"
         hear = (self._opened, self._from_gateway, self._feed.forget)

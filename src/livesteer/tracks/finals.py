@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from livesteer.frames.folder import FINAL_PREFIX
 from livesteer.model import bits
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.model.view import View
 from livesteer.tracks import snapshot
 from livesteer.wire import codec
@@ -27,7 +27,7 @@ KEPT_MAX = 64  # tracks on one node. The gateways store no more than that either
 
 class Offer(Struct, frozen=True):
     attempt: int
-    order: Order
+    order: Monitor
     size: int  # The attempt had so many ranks.
     ranks: bytes = b""  # These have left their shares.
 

@@ -10,7 +10,7 @@ from typing import Any
 from msgspec import Struct
 
 from livesteer.model.errors import BadRequest
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.tracks.snapshot import Account
 from livesteer.tracks.tiles import Tiles
 from livesteer.views.window import AXES, outside_of
@@ -20,7 +20,7 @@ REPLY_SAMPLES_MAX = 1 << 18
 
 
 class Sheet(Struct, eq=False):
-    order: Order
+    order: Monitor
     attempt: int
     account: Account
     tiles: Tiles
@@ -32,7 +32,7 @@ class Sheet(Struct, eq=False):
     @classmethod
     def unpack(cls, data: bytes) -> Sheet:
         """From a gateway's copy of format 4."""
-        order, attempt, account, ended, part = codec.decoder(tuple[Order, int, Account, bool, bytes]).decode(data)
+        order, attempt, account, ended, part = codec.decoder(tuple[Monitor, int, Account, bool, bytes]).decode(data)
         tiles = Tiles(order.args["how"], order.args["shape"])
         tiles.merge(zlib.decompress(part))
         return cls(order, attempt, account, tiles, [], ended)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
-from livesteer.model.orders import LIVE_MAX, Order, Orders
+from livesteer.model.monitors import LIVE_MAX, Monitor, Monitors
 from livesteer.model.outlines import is_nested
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.staggering import staggered_axes
@@ -28,7 +28,7 @@ SHARED = ("field", "region", "shape", "axis", "offset")  # the window's paramete
 
 
 def path_of(spec: ObjectSpec) -> str:
-    """Of the stock window, even if the solver has its own view of that name."""
+    """Of the built-in window, even if the solver has its own view of that name."""
     if "window" not in spec.traits.views:
         raise BadRequest(f"{spec.name} is a {spec.traits.noun}, which has no window to track; record a view of it")
     return f"livesteer.views.{spec.traits.views['window']}"
@@ -71,11 +71,11 @@ def sampling_of(args: dict[str, Any]) -> bytes:
     )
 
 
-def samples_in(order: Order) -> int:
+def samples_in(order: Monitor) -> int:
     return int(math.prod(order.args["shape"]))
 
 
-def kept_by_ranks(orders: Orders) -> list[Order]:
+def kept_by_ranks(orders: Monitors) -> list[Monitor]:
     """The tracks in force, and then the last that were forgotten."""
     kept, samples = orders.of(TRACK), 0
     for order in [it for it in reversed(orders.ended.values()) if it.kind == TRACK][:FORGOTTEN_MAX]:

@@ -1,4 +1,4 @@
-"""The stock views."""
+"""The built-in views."""
 
 from __future__ import annotations
 
@@ -12,7 +12,7 @@ from livesteer.model.spec import ViewSpec
 from livesteer.model.view import load_view
 
 
-def stock_views(kind: Kind) -> dict[str, ViewSpec]:
+def builtin_views(kind: Kind) -> dict[str, ViewSpec]:
     return {name: describe(f"{__name__}.{path}") for name, path in TRAITS[kind].views.items()}
 
 

@@ -1,4 +1,4 @@
-"""What all the stock views' plans for one mesh share. A gateway works it out once for each declaration.
+"""What all the built-in views' plans for one mesh share. A gateway works it out once for each declaration.
 
 Most arguments are plain: a field's name, a box, a few numbers. So each view's parameters are also made into a type,
 and one call checks and converts whatever fits that. It takes only what `params.check` would take, and gives the same.

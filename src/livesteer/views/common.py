@@ -1,4 +1,4 @@
-"""What the stock views share: their usual parameters, their base classes, and planning by region."""
+"""What the built-in views share: their usual parameters, their base classes, and planning by region."""
 
 from __future__ import annotations
 

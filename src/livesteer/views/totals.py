@@ -19,7 +19,7 @@ from livesteer.model.expressions import WHOLE_END
 from livesteer.model.params import check
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Plan, load_view
-from livesteer.views import stock_views
+from livesteer.views import builtin_views
 from livesteer.views.common import FIELD, WHERE
 from livesteer.views.several import Several
 
@@ -65,7 +65,7 @@ class Totals(Several):
         return kept[key][1]
 
     def _plan_each(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        path = stock_views(spec.kind)[args["how"] or ("area" if args["field"] is None else "sum")].path
+        path = builtin_views(spec.kind)[args["how"] or ("area" if args["field"] is None else "sum")].path
         view, plans = load_view(path), []
         shared = {name: args[name] for name in ("field", "where") if args[name] is not None}
         west, east, beyond = spec.domain[0], spec.domain[spec.dim], 1 + 2 * max(map(abs, spec.domain))

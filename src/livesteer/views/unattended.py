@@ -1,6 +1,6 @@
-"""The views of records and alarms. Their orders hold what the user asked, so they can be planned again at any time.
+"""The views of records and alarms. Their monitors hold what the user asked, so they can be planned again at any time.
 
-An order also brings its question ready made, since planning may load large libraries. A rank plans for itself only if
+A monitor also brings its question ready made, since planning may load large libraries. A rank plans for itself only if
 the object has been declared in another way since, the release has changed, or the mesh has nested levels.
 """
 
@@ -36,7 +36,7 @@ def number_of(order: int, key: str) -> int:
 
 
 def ready_made(key: str, path: str, plan: Plan) -> dict[str, bytes]:
-    """Further arguments for an order, unless they would crowd its entry."""
+    """Further arguments for a monitor, unless they would crowd its entry."""
     question = batch.pack(0, key, path, plan)
     return {"question": question, "made_for": _maker(key)} if len(question) <= ENTRY_BYTES_MAX // 2 else {}
 
@@ -61,7 +61,7 @@ def definitions_in(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
 
 
 def plan_of(spec: ObjectSpec, order: dict[str, Any]) -> tuple[ObjectSpec, str, Plan]:
-    """The declaration with the order's definitions, the view's path, and a plan of one round.
+    """The declaration with the monitor's definitions, the view's path, and a plan of one round.
 
     `order` is the command's arguments. Raises BadRequest, or whatever the view does.
     """

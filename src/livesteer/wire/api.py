@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 from livesteer.model import errors
 from livesteer.model.entries import PAUSE_S_DEFAULT, PAUSE_S_MAX, Blob, Command, Outcome
 from livesteer.model.lineage import Lineage
-from livesteer.model.orders import Order
+from livesteer.model.monitors import Monitor
 from livesteer.model.release import Release
 from livesteer.model.spec import ObjectSpec
 
@@ -164,7 +164,7 @@ class Shown(Struct, frozen=True, array_like=True, gc=False):
     ended: bool = False
 
 
-class Standing(Message, kw_only=True):
+class Persistent(Message, kw_only=True):
     """A query that is answered at each due step, until a reply is `ended`, a Failure is `final`, or it is cancelled.
 
     It replaces any that the connection has with the same id. One that goes on `after` an update is first answered by
@@ -179,7 +179,7 @@ class Standing(Message, kw_only=True):
     float32: bool = False  # It applies over a WebSocket, unless a question has a tolerance.
 
 
-class Subscribe(Standing):
+class Subscribe(Persistent):
     """Each update is a Reply."""
 
     object: str
@@ -188,7 +188,7 @@ class Subscribe(Standing):
     key: str = ""
 
 
-class SubscribeAll(Standing):
+class SubscribeAll(Persistent):
     """Each update is a Replies."""
 
     questions: Annotated[list[Question], Meta(min_length=1, max_length=QUESTIONS_MAX)]
@@ -406,8 +406,8 @@ class ListOrders(Message):
 
 
 class OrderList(Message):
-    orders: list[Order]  # These are in force. The oldest is first.
-    forgotten: list[Order] = []  # If they were asked for: the tracks, records and alarms that can still be read.
+    orders: list[Monitor]  # These are in force. The oldest is first.
+    forgotten: list[Monitor] = []  # If they were asked for: the tracks, records and alarms that can still be read.
 
 
 class ReadRecorded(Message):
@@ -478,7 +478,9 @@ class Alarm(Struct, frozen=True):
     index: int | None = None  # Its action, if it has one, was logged at this index.
     unit: str = ""
     problem: str = ""  # It says why a step was last missed.
-    stopped_step: int | None = None  # It has not been tested from this step on, since it was too dear for the budget.
+    stopped_step: int | None = (
+        None  # It has not been tested from this step on, since it was too expensive for the budget.
+    )
 
 
 class AlarmList(Message):
@@ -569,7 +571,9 @@ class Status(Message):
     shares: dict[str, float] = {}  # These add up to `overhead`.
     advice: str = ""  # It is given while the budget is short.
     pieces_step: int | None = None  # `pieces` were counted at this step, the newest that is kept and known to be whole.
-    held_back: dict[str, float] = {}  # Each of these users' next dear request has to wait for at least so many seconds.
+    held_back: dict[
+        str, float
+    ] = {}  # Each of these users' next expensive request has to wait for at least so many seconds.
     dead_ranks: list[int] = []  # `ranks_reachable` counts these too, since their last kept step can be read.
     first_dead: int | None = None  # This rank was seen to die first, by the nodes' clocks.
     log_sync_s: dict[str, float] = {}  # A sync has lately taken so long on each of the log's disks.

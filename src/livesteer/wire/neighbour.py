@@ -1,4 +1,4 @@
-"""A gateway's link to another, for questions that have one answer each. It is kept, since a handshake is dear."""
+"""A gateway's link to another, for questions that have one answer each. It is kept, since a handshake is expensive."""
 
 from __future__ import annotations
 

@@ -20,7 +20,7 @@ class Due(Struct, array_like=True, gc=False):
     count: int  # of their earlier due steps
     previous: int  # the last of those
     spacing: int  # the least that two have been apart, or 0
-    results: dict[int, Any] = {}  # by the order's index: its encoded result, or a text that says why there is none
+    results: dict[int, Any] = {}  # by the monitor's index: its encoded result, or a text that says why there is none
 
 
 class Turn(Struct, array_like=True, gc=False):
@@ -44,7 +44,7 @@ class Form(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Stretch(Struct, array_like=True, gc=False):
-    """One order's replies of one form, at due steps that follow each other."""
+    """One monitor's replies of one form, at due steps that follow each other."""
 
     order: int
     attempt: int

@@ -24,10 +24,10 @@ WATCHED_S = 60.0  # For so long after a query or a command, the ranks keep fresh
 # For so long after a query that names a step, as a subscription's do, they show each step if they can.
 FOLLOWED_S = 5.0
 NODE, BOUNDARY = 0, -1  # In place of a frame's serial, these mark a question for the agent itself, or for the ranks.
-STANDING = -2  # This marks answers to a StandingSet. Their `asked` is its version, negated, and the ordinal.
+PERSISTENT = -2  # This marks answers to a PersistentSet. Their `asked` is its version, negated, and the ordinal.
 TURN = -3  # This marks answers for records and alarms. Their `asked` is a Recall's number, or 0, and the turn's.
 EVERY_GATEWAY = -1
-STANDS_S = 6.0  # A node drops a gateway's StandingSet unless it is renewed in this long.
+STANDS_S = 6.0  # A node drops a gateway's PersistentSet unless it is renewed in this long.
 
 
 def stall_s(step_s: float) -> float:
@@ -221,7 +221,7 @@ class Batch(Message, gc=False):
     covers: dict[str, bytes] = {}  # A batch for a frame has one for each query key. An empty one is the whole domain.
     cost_s: float = 0.0
     pin: int = UNPINNED
-    ask: Ask | None = None  # It is given unless all of the views are stock ones.
+    ask: Ask | None = None  # It is given unless all of the views are built-in ones.
     wanted_s: float = 0.0  # If this is one query that may be slow, its answer is waited for so long.
     mark: Mark | None = None  # A batch for a frame has that frame's mark.
     short: int = 0  # It has SHORT if its gateway has lately held requests back for want of rate, and the other bits.
@@ -274,7 +274,7 @@ class Answers(Message, gc=False):
         return (mark and (mark.step, mark.index)) == (theirs and (theirs.step, theirs.index))
 
 
-class StandingSet(Struct, frozen=True, array_like=True):
+class PersistentSet(Struct, frozen=True, array_like=True):
     """Questions that the ranks answer at every step at which they are due."""
 
     version: int
@@ -291,11 +291,11 @@ class StandingSet(Struct, frozen=True, array_like=True):
 
 
 class Stand(Message):
-    """Renews a gateway's StandingSet on every node, or replaces it."""
+    """Renews a gateway's PersistentSet on every node, or replaces it."""
 
     gateway: int
     attempt: int
-    change: StandingSet | None
+    change: PersistentSet | None
     short: bool = False  # True if the gateway has lately held requests back for want of rate.
 
 
@@ -422,8 +422,8 @@ class Who(Message):
     """From another gateway. Answered by `api.Connected`, with this one's own clients, and more may follow."""
 
 
-class Errand(Message):
-    """From another gateway: a request for `CommandLog.run_errand`. It has no answer, and more may follow."""
+class ForwardedWrite(Message):
+    """From another gateway: a request for `CommandLog.run_forwarded_write`. It has no answer, and more may follow."""
 
     request: bytes
 
@@ -478,7 +478,7 @@ Upward = (
     | Seal
     | Fetch
     | Finish
-    | Errand
+    | ForwardedWrite
     | Who
     | Bulk
     | Revoked

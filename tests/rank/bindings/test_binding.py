@@ -16,7 +16,7 @@ from tests.frames.scene import DOMAIN, Scene, field
 from tests.rank.bindings.solver_styles import STYLES
 from tests.rank.publishing.test_last_step import Run
 
-ADD = Command("water#0", "add", {"field": "level", "value": 5.0, "region": [0, 0, 1, 1]}, stock=True, after_step=-1)
+ADD = Command("water#0", "add", {"field": "level", "value": 5.0, "region": [0, 0, 1, 1]}, builtin=True, after_step=-1)
 
 
 def live(scene):
@@ -216,7 +216,7 @@ def test_functions_from_one_line_are_accepted_if_they_can_differ_or_are_one(tmp_
     assert (wells["a"], wells["b"]) == (1, 1)
 
 
-@pytest.mark.parametrize("write", ["stock", "edit", "edit and look", "edit twice"])
+@pytest.mark.parametrize("write", ["builtin", "edit", "edit and look", "edit twice"])
 def test_a_write_to_a_buffer_that_its_function_fills_afresh_fails(tmp_path, write):
     scene = Scene(tmp_path)
     water, (level, shown) = scene.water, np.zeros((2, *scene.shape))
@@ -231,7 +231,7 @@ def test_a_write_to_a_buffer_that_its_function_fills_afresh_fails(tmp_path, writ
     for _ in range(2):
         water.handlers["own"].apply(water)
         with pytest.raises(UsageError, match="returns a copy"):
-            add_one(water) if write == "stock" else water.handlers["rain"].apply(water)
+            add_one(water) if write == "builtin" else water.handlers["rain"].apply(water)
 
 
 @pytest.mark.parametrize(

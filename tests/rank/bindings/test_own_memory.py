@@ -137,16 +137,16 @@ def test_no_command_is_applied_to_a_copy_that_a_function_has_made(tmp_path, copy
     assert level.all()
 
 
-@pytest.mark.parametrize("stock", [True, False])
-def test_a_command_ends_the_bounds_of_every_object(tmp_path, stock):
-    steering, meshes = steered(tmp_path, *[("mud", "add", "a", 5.0)] * stock)
+@pytest.mark.parametrize("builtin", [True, False])
+def test_a_command_ends_the_bounds_of_every_object(tmp_path, builtin):
+    steering, meshes = steered(tmp_path, *[("mud", "add", "a", 5.0)] * builtin)
     level = meshes["mud"]["a"]
     meshes["water"]["a"] = lambda: level
     job = steering.parameters("job")
     job.command(lambda target: level.fill(5) or 0, name="surge")
     steering.apply(0)
     meshes["water"].set_bounds("a", high=np.zeros(1))
-    steering.apply(1) if stock else job.handlers["surge"].apply(job)
+    steering.apply(1) if builtin else job.handlers["surge"].apply(job)
     assert level.max() == 5 and not meshes["water"].live_part().bounds
 
 

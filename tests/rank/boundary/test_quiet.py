@@ -17,7 +17,7 @@ from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 SHAPE = (1, 4, 4)
-CLOCK_S = 2e-5  # between two readings of a clock, so that a ballot is too dear for each short step
+CLOCK_S = 2e-5  # between two readings of a clock, so that a ballot is too expensive for each short step
 
 
 class Run(Alone):
@@ -70,7 +70,7 @@ class Run(Alone):
             steering.publish(self.step, 0.0)
 
     def stage(self, gain):
-        body = codec.encode(Command("knobs#0", "set", {"gain": gain}, stock=True, effects=("dt",)))
+        body = codec.encode(Command("knobs#0", "set", {"gain": gain}, builtin=True, effects=("dt",)))
         self.index, self.digest = self.index + 1, chain(self.digest, body)
         assert self.box.append([Entry(self.index, body, self.digest)])
 

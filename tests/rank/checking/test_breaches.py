@@ -64,8 +64,8 @@ def water(steering, rank, side=4, ghosts=0, **fields):
     return mesh
 
 
-def stock(name, **args):
-    return Command("water#0", name, {"field": "h", **args}, stock=True, format=FORMAT)
+def builtin(name, **args):
+    return Command("water#0", name, {"field": "h", **args}, builtin=True, format=FORMAT)
 
 
 def test_the_manual_has_a_row_for_each_contract():
@@ -205,7 +205,7 @@ def test_a_write_to_a_copy_that_the_solver_keeps(region, is_copy, caplog):
         return lambda step: np.copyto(host, np.add(device, 0.01, out=device))
 
     is_whole = region[2] == 4
-    error = run(solver, stock("add", value=5.0, region=region))
+    error = run(solver, builtin("add", value=5.0, region=region))
     expect(error, Contract.OWN_MEMORY if is_copy and is_whole else None, "64 of the 64 values of water['h']")
     assert ('"own memory" may be broken' in caplog.text) == (is_copy and not is_whole)
 
@@ -226,7 +226,7 @@ def test_a_write_to_one_time_level_of_a_leapfrog_is_not_taken_for_lost(caplog):
         water(steering, rank)["h"] = lambda: q["h"]
         return lambda step: q.update(old=q["h"], h=q["old"] + (np.roll(q["h"], 1, 2) - np.roll(q["h"], -1, 2)) / 4)
 
-    expect(run(solver, stock("add", value=5.0, region=[0, 0, 4, 1])), None)
+    expect(run(solver, builtin("add", value=5.0, region=[0, 0, 4, 1])), None)
     assert "be broken" not in caplog.text
 
 

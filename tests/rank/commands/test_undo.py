@@ -12,8 +12,8 @@ from tests.support.still_solver import start_file
 
 
 @pytest.mark.parametrize("reaction", ["idle", "levels"])
-def test_stock_commands_are_taken_back_whole_or_not_at_all(start_cluster, tmp_path, reaction):
-    """A group whose own command fails after its stock commands have run."""
+def test_builtin_commands_are_taken_back_whole_or_not_at_all(start_cluster, tmp_path, reaction):
+    """A group whose own command fails after its built-in commands have run."""
     pour = ("water", "add", {"field": "level", "value": 2, "region": (0, 0, 4, 8)})
     with start_file(start_cluster, "levelling.py", reaction).connect(timeout=60) as run:
         outcome = run.command_all([pour, ("water", "divide", {})]).wait()
@@ -22,10 +22,10 @@ def test_stock_commands_are_taken_back_whole_or_not_at_all(start_cluster, tmp_pa
 
 
 @pytest.mark.parametrize("function", ["copy", "own", "refilled"])
-@pytest.mark.parametrize("second", [("pump", "set", {"rate": 1}), ("pump", "start", {})], ids=["stock", "own"])
+@pytest.mark.parametrize("second", [("pump", "set", {"rate": 1}), ("pump", "start", {})], ids=["builtin", "own"])
 @pytest.mark.parametrize("order", [1, -1], ids=["write first", "write last"])
 def test_a_group_with_a_failing_write_applies_whole_or_not_at_all(start_cluster, tmp_path, function, second, order):
-    """A group whose stock write fails, since its field's function refills one buffer at each call."""
+    """A group whose built-in write fails, since its field's function refills one buffer at each call."""
     with start_file(start_cluster, "refilled_buffer.py", function).connect(timeout=60) as run:
         outcome = run.command_all([("water", "add", {"field": "level", "value": 1}), second][::order]).wait()
         found = run["water"].sum("level").value, run["pump"].values().value["rate"]
@@ -53,7 +53,7 @@ def poured_in_a_replay(cluster, command, home, ranks):
 @pytest.mark.parametrize("check", ["together", "together_after_an_exchange"])
 @pytest.mark.parametrize("ranks, replaying_ranks", [(1, 2), (2, 1)])
 def test_a_replay_on_other_ranks_ends_as_the_run_did(start_cluster, tmp_path, check, ranks, replaying_ranks):
-    """Whether a failed group's stock write is taken back must not depend on how the mesh is shared out among ranks."""
+    """Whether a failed group's built-in write is taken back must not depend on how the ranks share the mesh."""
     command = steep_slopes(tmp_path, check)
     cluster = start_cluster(command=command, nodes=1, ranks=ranks, mpi=True, budget=0.5)
     with cluster.connect(timeout=60) as run:
@@ -68,7 +68,7 @@ def test_a_replay_on_other_ranks_ends_as_the_run_did(start_cluster, tmp_path, ch
 
 @pytest.mark.parametrize("agent_down", [True, False])
 def test_a_replay_keeps_the_write_that_the_run_kept(start_cluster, tmp_path, agent_down):
-    """Whether a failed group's stock write stands must survive the loss of the text that says so."""
+    """Whether a failed group's built-in write stands must survive the loss of the text that says so."""
     command = steep_slopes(tmp_path, "alone")
     cluster = start_cluster(command=command, nodes=2, ranks=2, mpi=True, budget=0.5)
     with cluster.connect(timeout=60) as run:

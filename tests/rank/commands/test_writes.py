@@ -20,7 +20,7 @@ def scene(folder, *writes, elsewhere=()):
     """Two meshes of one patch, whose writes are all due at step 1. Those at the places in `elsewhere` miss it."""
     boxes = [[2.0 * (at in elsewhere), 0.0, 3.0, 1.0] for at in range(len(writes))]
     commands = [
-        Command(f"{name}#0", how, {"field": field, "value": value, "region": box}, stock=True)
+        Command(f"{name}#0", how, {"field": field, "value": value, "region": box}, builtin=True)
         for (name, how, field, value), box in zip(writes, boxes, strict=True)
     ]
     script = Script("run", chained(commands), [1] * len(commands))

@@ -78,7 +78,7 @@ def test_a_list_of_indices_that_cannot_be_read_is_refused(monkeypatch, text):
 @pytest.mark.parametrize(("skip", "level"), [([], 5), ([1], 0)])
 def test_a_resume_with_no_steering_leaves_out_a_waiting_action_that_is_skipped(monkeypatch, skip, level):
     monkeypatch.delenv("LIVESTEER_DIR", raising=False)
-    action = Command("gauge#0", "set", {"level": 5.0}, stock=True)
+    action = Command("gauge#0", "set", {"level": 5.0}, builtin=True)
     waiting = {1: Command("", SCHEDULE, {"at_step": 3}, parts=(action,), after_step=0)}
     checkpoint = codec.encode(Progress("run", 2, 1, b"", schedules=waiting))
     with livesteer.attach(resume=checkpoint, skip=skip, unsteered=True) as steering:

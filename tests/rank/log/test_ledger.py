@@ -16,7 +16,7 @@ COUNT = 9
 
 def write(value, **others):
     return Command(
-        "water#0", "add", {"field": "a", "value": value, "region": [0.0, 0.0, 1.0, 1.0]}, stock=True, **others
+        "water#0", "add", {"field": "a", "value": value, "region": [0.0, 0.0, 1.0, 1.0]}, builtin=True, **others
     )
 
 

@@ -180,7 +180,7 @@ def test_requests_by_id_for_points_that_move_need_the_solvers_word(tmp_path, mon
             "dust#0",
             "add",
             {"field": "mass", "value": 1.0, "region": None, "ids": None} | where,
-            stock=True,
+            builtin=True,
             after_step=-1,
         )
 

@@ -63,5 +63,5 @@ def test_a_handler_edits_a_field_that_clients_cannot_write():
 
 def test_a_write_that_an_earlier_release_logged_is_repeated_as_it_ran():
     pond = Pond(["m"] * 3)
-    logged = Command("pond#0", "set", {"field": "h", "value": 5.0, "region": [0, 0, 3, 1]}, stock=True)
+    logged = Command("pond#0", "set", {"field": "h", "value": 5.0, "region": [0, 0, 3, 1]}, builtin=True)
     assert (pond.ranks.apply(logged, rules=4).fate, pond.values()) == ("applied", [5, 5, 5])

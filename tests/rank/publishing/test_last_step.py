@@ -13,7 +13,7 @@ from livesteer.rank.log.ending import Sealer
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from tests.rank.log.test_ledger import chained
 
-ADD = Command("water#0", "add", {"field": "level", "value": 5.0, "region": [0.0, 0.0, 1.0, 1.0]}, stock=True)
+ADD = Command("water#0", "add", {"field": "level", "value": 5.0, "region": [0.0, 0.0, 1.0, 1.0]}, builtin=True)
 
 
 class Run:

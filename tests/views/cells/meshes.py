@@ -11,7 +11,7 @@ from livesteer.model.parts import CellsPart
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import load_view
-from livesteer.views import batch, stock_views
+from livesteer.views import batch, builtin_views
 from livesteer.wire import codec
 
 
@@ -94,7 +94,7 @@ class Run:
     """Each rank is a node of its own. Ghost cells hold nonsense, which no reply may show."""
 
     def __init__(self, mesh, ranks, random, **declared):
-        views = stock_views("unstructured")
+        views = builtin_views("unstructured")
         self.spec = ObjectSpec("bay", "unstructured", domain=mesh.domain, fields=FIELDS, views=views, **declared)
         self.owners = random.integers(ranks, size=len(mesh.cells)) if np.isscalar(ranks) else ranks
         self.parts = []

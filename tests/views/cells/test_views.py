@@ -1,4 +1,4 @@
-"""The stock views of unstructured meshes, against Shapely and exact integrals, however the mesh is cut up."""
+"""The built-in views of unstructured meshes, against Shapely and exact integrals, however the mesh is cut up."""
 
 import numpy as np
 import pyproj

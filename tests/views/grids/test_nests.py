@@ -1,4 +1,4 @@
-"""Stock views of three nested levels, with masks, NaN, infinities, large integers and far origins."""
+"""Built-in views of three nested levels, with masks, NaN, infinities, large integers and far origins."""
 
 from contextlib import closing
 

@@ -99,7 +99,7 @@ class Holds:
                 return [Offer(None)], self._frames.ranks
         else:
             frame = self._frames.frame(ask.attempt, ask.serial)
-            if not frame or frame.fleeting or frame.ranks != self._frames.ranks:
+            if not frame or frame.in_place or frame.ranks != self._frames.ranks:
                 raise FrameLost
         if ask.key not in frame.specs:
             return None, frame.ranks

@@ -4,10 +4,10 @@ import { make, say } from "./dom.js";
 import { brief } from "./format.js";
 import { drawButton, inputFor } from "./inputs.js";
 import { dimOf } from "./plane.js";
-import { isStockView, pathOf } from "./results.js";
+import { isBuiltinView, pathOf } from "./results.js";
 import { encode } from "./wire.js";
 
-const STOCK_WINDOW = "livesteer.views.window:Window";
+const BUILTIN_WINDOW = "livesteer.views.window:Window";
 const PATH = ["start", "via", "end"];
 
 export const viewKey = (object, view, name) => JSON.stringify([object, view, name]);
@@ -27,7 +27,7 @@ function keyOf(name, params, object, view) {
 
 /** A packed reply is for the Python client, and only a 3-D window has a plane to choose. */
 function unasked(spec, view) {
-  if (spec.views[view].path !== STOCK_WINDOW) return spec.views[view].path.startsWith("livesteer.") ? ["packed"] : [];
+  if (spec.views[view].path !== BUILTIN_WINDOW) return spec.views[view].path.startsWith("livesteer.") ? ["packed"] : [];
   return dimOf(spec) === 3 ? ["packed"] : ["packed", "axis", "offset"];
 }
 
@@ -48,7 +48,7 @@ export class Form {
     const keeps = isCommand && declared.stock && !spec.traits.spatial;
     Object.assign(this, { spec: { ...spec }, name, declared, isCommand, keeps });
     this.signature = encode([spec.name, kind, name, declared, spec.regions]); // Forms with the same have the same inputs.
-    const isOwn = isCommand ? keeps || !declared.stock : isView && !isStockView(spec, name);
+    const isOwn = isCommand ? keeps || !declared.stock : isView && !isBuiltinView(spec, name);
     const context = { spec: this.spec, map, keeps, writes: declared.stock, isOwn };
     const params = Object.entries(declared.params).filter(([key]) => !isView || !unasked(spec, name).includes(key));
     this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));

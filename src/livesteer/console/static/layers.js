@@ -8,7 +8,7 @@ import { goesBy, isRecordedMap, trackWords } from "./orders.js";
 export const firstField = (spec) => (Object.hasOwn(spec.fields, "depth") ? "depth" : Object.keys(spec.fields)[0]);
 
 export class Layers {
-  choice = { field: "" }; // or {field, track, isWhen}, where `track` is an order
+  choice = { field: "" }; // or {field, track, isWhen}, where `track` is a monitor
   #control = new FieldChoice(byId("field"), byId("expression"));
   #spec = null;
   #offered = "";

@@ -1,4 +1,4 @@
-// What the run keeps under a name: definitions, tracks, records and alarms. An order is {index, kind, name, args, ...}.
+// What the run keeps under a name: definitions, tracks, records and alarms. A monitor is {index, kind, name, args, ...}.
 
 import { EVERY_DIGIT, brief, number, quantity } from "./format.js";
 
@@ -46,7 +46,7 @@ export function argumentWords(args, digits = EVERY_DIGIT) {
   return given.map(([name, value]) => `${name}=${brief(value, digits)}`).join(" ");
 }
 
-/** What an order does. */
+/** What a monitor does. */
 export function orderWords({ kind, args }, timeUnit) {
   if (kind === "define") return `= ${args.expression}`;
   if (kind === "track") return trackWords({ args });

@@ -1,4 +1,4 @@
-// A view's result as facts and as a table, by its shape, so that a simulation's own views are read like stock ones.
+// A view's result as facts and as a table, by its shape, so that a simulation's own views are read like built-in ones.
 //
 // A table is {headings, length, row(i)}, and a missing value in it is null.
 
@@ -24,7 +24,7 @@ export const isLine = ({ value, start, end }) =>
   isArray(value) && value.shape.length === 1 && [start, end].every(Array.isArray);
 
 /** Whether a view is one of Livesteer's, whose results have known meanings. */
-export const isStockView = (spec, view) => spec.views[view].path.startsWith("livesteer.views.");
+export const isBuiltinView = (spec, view) => spec.views[view].path.startsWith("livesteer.views.");
 
 /** The arguments that make a flux a flood's discharge. */
 export const DISCHARGE = { x: "depth * u", y: "depth * v" };
@@ -71,7 +71,7 @@ const isDeclared = (name, { units }) => Object.hasOwn(units ?? {}, name);
 function unitOf(name, { spec, view, args, result }) {
   if (isDeclared(name, result)) return result.units[name];
   if (name === "value" || (name === "forward" && view === "flux")) return result.unit;
-  if (view && !isStockView(spec, view)) return ["position", "positions"].includes(name) ? spec.unit : "";
+  if (view && !isBuiltinView(spec, view)) return ["position", "positions"].includes(name) ? spec.unit : "";
   if (PLACES.includes(name)) return spec.unit;
   if (name === "area") return spec.unit && spec.unit + (dimOf(spec) === 3 ? "³" : "²");
   return name === "plain" ? spec.fields[args.field]?.unit : "";

@@ -9,7 +9,7 @@ import { Series } from "./series.js";
 const FRAMES_MAX = 300; // in a playing of the whole past
 
 export class Timeline {
-  record = null; // an order
+  record = null; // a monitor
   step = null; // or null for now
   isPlaying = false;
   #records = [];

@@ -27,12 +27,12 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.book import Book, Placed
 from livesteer.gateway.past.finishing import NO_CELL
+from livesteer.gateway.past.run_position import RunPosition
 from livesteer.gateway.recorder import Recorder
 from livesteer.log import Refused, Submission
-from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, ORDER_KINDS, PAUSING, Command
+from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, MONITOR_KINDS, PAUSING, Command
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.model.expressions import all_beside_float32
 from livesteer.past import series, spans
@@ -101,10 +101,10 @@ class Alarms:
         copies: Copies,
         settled: Callable[[], tuple[int, int]],
         recorder: Recorder,
-        bearings: Bearings,
+        run_position: RunPosition,
     ) -> None:
         self._log, self._book, self._copies, self._settled, self._recorder = log, book, copies, settled, recorder
-        self._bearings = bearings
+        self._run_position = run_position
         self._run_state = recorder.run_state
         self._watches: dict[int, _Watch] = {}
         self._attempt = 0  # whose past those follow
@@ -150,11 +150,11 @@ class Alarms:
         void = [it for it in indices if it in log.retested and (it in skipped or it in log.skipping)]
         for index in [it for it in indices if it not in skipped and it not in void][:1]:
             return self._book.commands[index].args | {"index": index}
-        orders = self._bearings.orders
+        orders = self._run_position.orders
         for order in (orders.live.get(alarm.command.args["name"]), *orders.ended.values()) if log.epoch else ():
             if order and order.index == alarm.index and order.state and order.state["index"] not in indices:
                 return order.state
-        watch = self._watches.get(alarm.index) if self._attempt == self._bearings.attempt else None
+        watch = self._watches.get(alarm.index) if self._attempt == self._run_position.attempt else None
         if not (indices := [it for it in indices if it not in void]) or not watch or watch.value is None:
             return {}
         if watch.within_step >= (logged := self._book.commands[indices[-1]].args)["step"]:
@@ -174,7 +174,7 @@ class Alarms:
             return api.Alarm(*asked, True, it["steps_missed"], it["step"], it["value"], index, **told)
         if watch.value is None:
             untested = series.lacking_after(subject, watch.last, self._copies.holdings.turns)
-            if stopped := self._bearings.stopped(alarm.index):
+            if stopped := self._run_position.stopped(alarm.index):
                 told |= {"problem": stopped.problem, "stopped_step": stopped.stopped_step}
                 untested = untested or range(1)
             elif untested:
@@ -190,7 +190,7 @@ class Alarms:
         logged = [it for named in book.by_name.values() for it in named] if log.reopened else []
         forgotten = [(it, it.ended_step or 0) for it in logged if it.command.name == ALARM]
         # The last attempt's steps may have come only since it was resumed.
-        last_began_at = next((step for _, step in self._bearings.lineage[-3:-2]), -1) if forgotten else -1
+        last_began_at = next((step for _, step in self._run_position.lineage[-3:-2]), -1) if forgotten else -1
         own = [
             it
             for it, end in forgotten
@@ -242,7 +242,7 @@ class Alarms:
             if not (armed := self._to_test()):
                 return
             is_over = log.sealed and run_state.settled and not run_state.attempt
-            is_over |= self._bearings.attempt < log.attempt
+            is_over |= self._run_position.attempt < log.attempt
             settled = (STEP_MAX, 0) if is_over else self._settled()
             await self._go_on(armed, settled, False)
             if any([it.is_at_gap for it in self._watches.values()]):
@@ -273,7 +273,7 @@ class Alarms:
         self._noted = counts
 
     async def _go_on(self, armed: list[Placed], settled: tuple[int, int], passes_gaps: bool) -> None:
-        attempt, lineage, unwritten = self._bearings.attempt, self._bearings.lineage, self._copies.unwritten
+        attempt, lineage, unwritten = self._run_position.attempt, self._run_position.lineage, self._copies.unwritten
         known = self._watches if attempt == self._attempt else {}
         watched = {it.index for it in (*armed, *self._book.in_force(ALARM))}
         watches = {it: replace(known.get(it, _Watch()), is_at_gap=False) for it in watched}
@@ -320,10 +320,10 @@ class Alarms:
 def _always_ends_alike(command: Command) -> bool:
     """Whether its outcome depends on no value of the run, and on none of the solver's code."""
     if command.key:
-        return command.stock and not ("field" in command.args or command.checked or command.effects)
+        return command.builtin and not ("field" in command.args or command.checked or command.effects)
     if command.name == GROUP:
         return all(map(_always_ends_alike, command.parts))
-    return command.name in ORDER_KINDS or command.name in PAUSING
+    return command.name in MONITOR_KINDS or command.name in PAUSING
 
 
 def _note_of(alarm: Placed) -> str:

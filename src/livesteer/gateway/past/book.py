@@ -11,10 +11,10 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
 
-from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.coverage import Cover, Coverage
-from livesteer.model.entries import ALARM, BACKLOG_MAX, FORGET, GROUP, ORDER_KINDS, RECORD, Command, Outcome
-from livesteer.model.orders import Order, Orders
+from livesteer.gateway.past.run_position import RunPosition
+from livesteer.model.entries import ALARM, BACKLOG_MAX, FORGET, GROUP, MONITOR_KINDS, RECORD, Command, Outcome
+from livesteer.model.monitors import Monitor, Monitors
 from livesteer.past import spans
 from livesteer.wire import codec
 from livesteer.wire.api import Seen
@@ -37,16 +37,16 @@ class Placed(Struct):
         if not 0 < self.ended_by <= index:
             self.ended_by, self.ended_step = index, step
 
-    def as_order(self) -> Order:
-        return Order(self.index, self.command, self.step, ended_step=self.ended_step)
+    def as_monitor(self) -> Monitor:
+        return Monitor(self.index, self.command, self.step, ended_step=self.ended_step)
 
 
 class Book:
-    def __init__(self, log: CommandLog, bearings: Bearings, coverage: Coverage) -> None:
+    def __init__(self, log: CommandLog, run_position: RunPosition, coverage: Coverage) -> None:
         self.commands: dict[int, Command] = {}
         self.by_name: dict[str, list[Placed]] = {}  # all that have had each name, the oldest first
         self.firings: dict[int, list[int]] = {}  # for an alarm's index, the entries which say that it has fired
-        self._log, self._bearings, self._coverage = log, bearings, coverage
+        self._log, self._run_position, self._coverage = log, run_position, coverage
         self._repeated = 0  # The entries up to this one may have been applied only by an earlier attempt.
         self._placed = 0  # how many of `log.with_orders` have had their outcomes read
         self._read = 0
@@ -68,13 +68,13 @@ class Book:
             return True
         return self._coverage.of(self._coverage.run, Seen(0, step, index)) is Cover.WHOLE
 
-    async def brought_up_to_date(self, noted: Orders, seen: int) -> Orders:
+    async def brought_up_to_date(self, noted: Monitors, seen: int) -> Monitors:
         """The store's copy of the ranks' list lacks the last commands if the gateways died with the run."""
         log, orders = self._log, noted.copy()
         known = max([0, log.saved - BACKLOG_MAX, *[it.index for it in (*noted.live.values(), *noted.ended.values())]])
         entries = await _fetch(log.entries, list(range(known + 1, log.saved + 1)))
         commands = {it.index: codec.decode_command(it.body) for it in entries}
-        indices = [index for index, it in commands.items() if not it.key and it.name in ORDER_KINDS]
+        indices = [index for index, it in commands.items() if not it.key and it.name in MONITOR_KINDS]
         for it in await _fetch(log.outcomes, indices):
             if it.status == "applied" and self.counts(it.index, it.step, seen):
                 orders.apply(it.index, commands[it.index], it.step)
@@ -116,7 +116,7 @@ class Book:
             earlier[-1].end(outcome.index, outcome.step)
 
     def _add(self, placed: Placed) -> None:
-        """An order ends any earlier one of its name, whose `forget` may have been skipped or lost."""
+        """A monitor ends any earlier one of its name, whose `forget` may have been skipped or lost."""
         named = self.by_name.setdefault(placed.command.args["name"], [])
         at = bisect_left(named, placed.index, key=lambda it: it.index)
         if at == len(named) or named[at].index != placed.index:
@@ -125,8 +125,8 @@ class Book:
                 before.end(after.index, after.step)
 
     def _take_unlogged(self) -> None:
-        """A log from an old backup lacks orders that the checkpoint has."""
-        listed = self._bearings.orders if self._log.last_lost else None
+        """A log from an old backup lacks monitors that the checkpoint has."""
+        listed = self._run_position.orders if self._log.last_lost else None
         for it in (*listed.live.values(), *listed.ended.values()) if listed else ():
             if it.kind in (RECORD, ALARM) and it.index <= self._log.last_lost:
                 self.commands[it.index] = it.command
@@ -135,7 +135,7 @@ class Book:
     def _end_unlisted(self) -> None:
         """It also lacks the ends of some. The ranks alone know which of the checkpoint's orders are in force."""
         log = self._log
-        if not (log.last_lost and (listed := self._bearings.orders).revision):
+        if not (log.last_lost and (listed := self._run_position.orders).revision):
             return
         live = {it.index for it in listed.live.values()}
         ends = {it.index: it.ended_step for it in listed.ended.values()}

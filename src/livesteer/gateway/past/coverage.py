@@ -1,7 +1,7 @@
-"""Says what a result covers. Held and stored maps of tracks, and lists of orders, all pass this one test.
+"""Says what a result covers. Held and stored maps of tracks, and lists of monitors, all pass this one test.
 
 A result is of an attempt and a step, and holds the commands up to an index. The log says which steps of which attempts
-lead to the run as it is now (`Bearings.lineage`). Series are read along that same lineage, and name their own gaps.
+lead to the run as it is now (`RunPosition.lineage`). Series are read along that same lineage, and name their own gaps.
 """
 
 from __future__ import annotations
@@ -10,7 +10,7 @@ import math
 from enum import Enum
 from typing import TYPE_CHECKING
 
-from livesteer.gateway.past.bearings import Bearings
+from livesteer.gateway.past.run_position import RunPosition
 from livesteer.gateway.run_state import RunState
 from livesteer.model.entries import BACKLOG_MAX, Outcome
 from livesteer.past.store import STEP_MAX
@@ -30,12 +30,12 @@ class Cover(Enum):
 
 
 class Coverage:
-    def __init__(self, log: CommandLog, run_state: RunState, bearings: Bearings) -> None:
-        self._log, self._run_state, self._bearings = log, run_state, bearings
+    def __init__(self, log: CommandLog, run_state: RunState, run_position: RunPosition) -> None:
+        self._log, self._run_state, self._run_position = log, run_state, run_position
 
     def of(self, result: Seen, wanted: Seen) -> Cover:
         """An attempt of 0, in both, stands for the run as it is now."""
-        if result.attempt and result.step > dict(self._bearings.lineage).get(result.attempt, -math.inf):
+        if result.attempt and result.step > dict(self._run_position.lineage).get(result.attempt, -math.inf):
             return Cover.OTHER_PAST
         is_whole = (result.attempt, result.step) >= (wanted.attempt, wanted.step) and result.index >= wanted.index
         return Cover.WHOLE if is_whole else Cover.BEHIND
@@ -46,7 +46,7 @@ class Coverage:
         log, run_state = self._log, self._run_state
         if run_state.is_current:
             return Seen(0, STEP_MAX, run_state.applied)
-        if log.last_step is not None and self._bearings.attempt == log.attempt:
+        if log.last_step is not None and self._run_position.attempt == log.attempt:
             return Seen(0, log.last_step, STEP_MAX)
         return Seen(0, STEP_MAX, STEP_MAX)
 

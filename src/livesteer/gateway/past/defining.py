@@ -1,7 +1,7 @@
 """Checks a record or an alarm, and makes its command.
 
-A plan's guess at its cost can be a hundred times too high. So a view that seems dear is first timed, as a query.
-So is the window of a track that seems dear.
+A plan's guess at its cost can be a hundred times too high. So a view that seems expensive is first timed, as a query.
+So is the window of a track that seems expensive.
 """
 
 from __future__ import annotations
@@ -13,10 +13,10 @@ from typing import Any
 
 from msgspec import convert
 
-from livesteer.gateway import track_orders
+from livesteer.gateway import track_monitors
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.flight import Flight
-from livesteer.gateway.orders import name_of, room_us
+from livesteer.gateway.monitors import name_of, room_us
 from livesteer.gateway.past.finishing import LISTINGS, RESULT_BYTES_MAX, check_all_listed
 from livesteer.gateway.run_state import RunState
 from livesteer.model import params
@@ -39,8 +39,8 @@ _CHEAP_S, _TRIAL_S, _TIMED_FOR_S = 2e-5, 2.0, 30.0
 _TRIALS_MAX = 5
 _MARGIN = 4.0  # A busy host can make one trial so many times slower than another.
 _CHEAP_TRACK = 0.25  # of the room that the budget has left
-_TABLES = ("layout", "rows", "totals")  # stock views whose value is no number
-_PICKING = ("max", "min", "probe", "line", "window", "values")  # stock views that give values as a field holds them
+_TABLES = ("layout", "rows", "totals")  # built-in views whose value is no number
+_PICKING = ("max", "min", "probe", "line", "window", "values")  # built-in views that give values as a field holds them
 
 
 def wants_trial(run_state: RunState, request: api.Submit) -> bool:
@@ -49,7 +49,7 @@ def wants_trial(run_state: RunState, request: api.Submit) -> bool:
     try:
         asked = _question(request)
         if request.command == TRACK:
-            guess_us = track_orders.make(run_state, api.Call("", TRACK, request.args, request.incarnation)).cost_us
+            guess_us = track_monitors.make(run_state, api.Call("", TRACK, request.args, request.incarnation)).cost_us
             is_cheap = guess_us < _CHEAP_TRACK * room_us(run_state)
         else:
             spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
@@ -88,7 +88,7 @@ def _is_marginal(run_state: RunState, cost_s: float) -> bool:
 
 def _question(request: api.Submit) -> api.Question:
     if request.command == TRACK:
-        return track_orders.window_of(request.args)
+        return track_monitors.window_of(request.args)
     args = request.args
     return convert({name: args[name] for name in ("object", "view", "args") if name in args}, api.Question)
 
@@ -110,15 +110,15 @@ def alarm(run_state: RunState, asked: api.NewAlarm, then: tuple[Command, ...]) -
     if view.in_ranks and (asked.view in _TABLES or not spec.traits.spatial):
         raise BadRequest(f"an alarm needs a view whose value is a number, such as max or probe, and not {asked.view}")
     if view.in_ranks and asked.view == "window" and asked.args.get("region"):
-        track_orders.check_off_seam(spec, params.drawn_region(spec, "region", REGION, asked.args["region"]))
+        track_monitors.check_off_seam(spec, params.drawn_region(spec, "region", REGION, asked.args["region"]))
     return _order(run_state, ALARM, asked, limit, 1, then)
 
 
 def _needs_witness(spec: ObjectSpec, view: View, asked: api.NewRecord | api.NewAlarm) -> bool:
     """Whether its value would be the same if its region held no cell."""
     may_be_empty = asked.view in ("sum", "area") or asked.args.get("where")
-    has_stock_area = "area" in spec.views and spec.views["area"].path.startswith("livesteer.views.")
-    return bool(view.in_ranks and may_be_empty and asked.args.get("region") and has_stock_area)
+    has_builtin_area = "area" in spec.views and spec.views["area"].path.startswith("livesteer.views.")
+    return bool(view.in_ranks and may_be_empty and asked.args.get("region") and has_builtin_area)
 
 
 def _order(
@@ -129,7 +129,7 @@ def _order(
     steps_apart: float,
     parts: tuple[Command, ...] = (),
 ) -> Command:
-    spec = with_definitions(run_state.spec(asked.object), run_state.expected_orders().of(DEFINE))
+    spec = with_definitions(run_state.spec(asked.object), run_state.expected_monitors().of(DEFINE))
     _, key, _, view = run_state.find_view(asked.object, asked.view, None)
     ranks = run_state.everyone.bit_count()
     given = {name: it for name, it in asked.args.items() if not (name == "packed" and view.in_ranks)}

@@ -1,4 +1,4 @@
-"""Makes a whole turn's answers into each order's result."""
+"""Makes a whole turn's answers into each monitor's result."""
 
 from __future__ import annotations
 
@@ -45,7 +45,7 @@ class Finisher:
         self.specs: dict[str, ObjectSpec] = {}  # of the objects that have been asked about
         self._book, self._run_state, self._on_alarm = book, run_state, on_alarm
         self._plans: dict[int, _Planned] = {}
-        self._left_out: dict[int, int] = {}  # the orders that the last turn left out, each with its step
+        self._left_out: dict[int, int] = {}  # the monitors that the last turn left out, each with its step
         self.answered = Reach()  # the step of the last turn
 
     async def finish(self, turn: Answered) -> Turn:

@@ -1,4 +1,4 @@
-"""Serves records and alarms. Until the run has had an order, it does nothing."""
+"""Serves records and alarms. Until the run has had a monitor, it does nothing."""
 
 from __future__ import annotations
 
@@ -12,18 +12,18 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from livesteer.gateway.past.alarms import Alarms
-from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.book import Book, Placed
 from livesteer.gateway.past.collector import RETURN_S, Collector
 from livesteer.gateway.past.coverage import Coverage
 from livesteer.gateway.past.finishing import LEFT_OUT, Finisher
+from livesteer.gateway.past.run_position import RunPosition
 from livesteer.gateway.recorder import Recorder
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import ALARM, BACKLOG_MAX, RECORD
 from livesteer.model.errors import BadRequest, Unavailable
-from livesteer.model.orders import NOUNS, Order, Orders
+from livesteer.model.monitors import NOUNS, Monitor, Monitors
 from livesteer.model.params import offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.past import series
@@ -59,9 +59,9 @@ class Past:
         self._log, self._run_state = log, recorder.run_state
         self._hear_nodes = hear_nodes
         self.copies = Copies(cluster, index, folder, is_from_start=not log.with_orders)
-        self.bearings = Bearings(log, self._run_state, self.copies)
-        self.coverage = Coverage(log, self._run_state, self.bearings)
-        self._book = Book(log, self.bearings, self.coverage)
+        self.run_position = RunPosition(log, self._run_state, self.copies)
+        self.coverage = Coverage(log, self._run_state, self.run_position)
+        self._book = Book(log, self.run_position, self.coverage)
         self.put, self.get = self.copies.put, self.copies.get
         self._finisher = Finisher(self._book, self._run_state, lambda *seen: self._alarms.notice(*seen))
         self.collector = Collector(index, children, self._run_state, self.copies, self._finisher.finish)
@@ -73,7 +73,7 @@ class Past:
         self._taken: dict[int, int] = {}  # By earlier attempt, the nodes have nothing more to give before this turn.
         self._clock = asyncio.get_running_loop().time
         self._cut_off_at = self._clock()  # Some ranks were last out of reach at this time.
-        self._alarms: Alarms = Alarms(log, self._book, self.copies, self._settled, recorder, self.bearings)
+        self._alarms: Alarms = Alarms(log, self._book, self.copies, self._settled, recorder, self.run_position)
         self.copies.is_urgent = lambda: bool(self._alarms.armed())
         self._collected = 0, 0  # The last turns have been taken from this attempt, while these ranks were heard.
         self._reading = asyncio.Semaphore(4)  # Each may load megabytes before its front can count them.
@@ -89,7 +89,7 @@ class Past:
                 keep_running("recalling earlier records", self._recall_earlier),
                 keep_running("testing alarms", self._alarms.keep_watching),
                 keep_running("copying records", self._tend),
-                keep_running("noting the run's steps", self._keep_bearings),
+                keep_running("noting the run's steps", self._keep_run_position),
             ]
 
     async def close(self) -> None:
@@ -98,7 +98,7 @@ class Past:
             task.cancel()
         if self._tasks:
             with suppress(Unavailable, TimeoutError):
-                await asyncio.wait_for(self.bearings.note(self.collector.is_heard, True), _DRAIN_S)
+                await asyncio.wait_for(self.run_position.note(self.collector.is_heard, True), _DRAIN_S)
         await self.copies.close()
 
     async def take_last_turns(self) -> None:
@@ -110,7 +110,7 @@ class Past:
             raise Unavailable("the gateway is still fetching the last attempt's records from the nodes") from None
         if self._tasks:
             with suppress(Unavailable):
-                await self.bearings.note(self.collector.is_heard, True)
+                await self.run_position.note(self.collector.is_heard, True)
 
     def unsaved(self) -> dict[str, str]:
         """As `Status.unsaved`."""
@@ -147,7 +147,7 @@ class Past:
 
     async def answer(self, request: api.ReadSeries | api.ReadRecorded | api.ListAlarms) -> api.Response:
         await self._catch_up()
-        reach = self.bearings.reach(self.collector.is_heard, self._finisher.answered)
+        reach = self.run_position.reach(self.collector.is_heard, self._finisher.answered)
         await self.collector.drain(min(_DRAIN_S, request.timeout_s / 2))
         await self._book.follow_log()
         if isinstance(request, api.ListAlarms):
@@ -163,7 +163,7 @@ class Past:
             if not 0 < attempt <= self._log.attempt:
                 raise BadRequest(f"the run has had the attempts 1 to {self._log.attempt}, not {attempt}")
             owed = subject.owed if attempt == reach.attempt else Owed()  # Nothing says how far an earlier one came.
-            subject = subject._replace(lineage=self.bearings.lineage_of(attempt, attempt), owed=owed)
+            subject = subject._replace(lineage=self.run_position.lineage_of(attempt, attempt), owed=owed)
         question = api.Question(args["object"], args["view"], args["args"])
         async with self._reading:
             if isinstance(request, api.ReadRecorded):
@@ -174,26 +174,26 @@ class Past:
         found.earlier = earlier
         return found
 
-    async def listed(self, seen: int = 0) -> Orders:
+    async def listed(self, seen: int = 0) -> Monitors:
         """The ranks' list or, with no ranks, the store's and what the log has confirmed since."""
         if self._run_state.published:
-            return self.bearings.orders
+            return self.run_position.orders
         await self._book.follow_log()
-        return await self._book.brought_up_to_date(self.bearings.orders, seen)
+        return await self._book.brought_up_to_date(self.run_position.orders, seen)
 
-    async def orders(self, seen: int) -> tuple[list[Order], list[Order]]:
+    async def orders(self, seen: int) -> tuple[list[Monitor], list[Monitor]]:
         """Those in force, and the records and alarms that have been forgotten. It needs no rank."""
         await self._catch_up()
         await self._book.follow_log()
         book, listed = self._book, await self.listed(seen)
         logged = sorted([it for named in book.by_name.values() for it in named], key=lambda it: it.index)
         live = list(listed.live.values())
-        if not self.bearings.orders.revision:  # The store has no list, so only the log's last orders are in that.
+        if not self.run_position.orders.revision:  # The store has no list, so only the log's last orders are in that.
             others = [it for it in live if it.kind not in (RECORD, ALARM)]
-            live = sorted([*others, *[it.as_order() for it in logged if not it.ended_by]], key=lambda it: it.index)
+            live = sorted([*others, *[it.as_monitor() for it in logged if not it.ended_by]], key=lambda it: it.index)
         stops = {it.index: it.stopped_step for it in (*listed.live.values(), *listed.ended.values())}
         ended = [it for it in logged if book.has_ended(it, seen)]
-        return live, [replace(it.as_order(), stopped_step=stops.get(it.index)) for it in ended]
+        return live, [replace(it.as_monitor(), stopped_step=stops.get(it.index)) for it in ended]
 
     @property
     def _has_records(self) -> bool:
@@ -218,7 +218,7 @@ class Past:
             if not self._knows_as_much_as_ranks:
                 raise Unavailable(str(error) or "the command log can't be read") from None
         if not self._run_state.is_whole and self.copies.exists:
-            await self.bearings.load()
+            await self.run_position.load()
 
     def _find(self, request: api.ReadSeries | api.ReadRecorded) -> tuple[Placed, list[int]]:
         """The one that is asked for, or else the newest of that name that had begun by then. With those before it."""
@@ -226,7 +226,7 @@ class Past:
             raise BadRequest(f"there is no record named {brief(request.name)}; {offer('records', self._book.by_name)}")
         indices = [it.index for it in named]
         if request.order is not None and request.order not in indices:
-            raise BadRequest(f"the records named {request.name!r} are the orders {indices[-8:]}, not {request.order}")
+            raise BadRequest(f"the records named {request.name!r} are the monitors {indices[-8:]}, not {request.order}")
         step, time = (
             (request.until_step, None) if isinstance(request, api.ReadSeries) else (request.at_step, request.at_time)
         )
@@ -234,7 +234,7 @@ class Past:
         if not request.order and len(begun) > 1 and not self._book.counts(begun[-1].index, begun[-1].step):
             raise Unavailable(
                 f"the resumed run has yet to reach step {begun[-1].step}, where the newest record named "
-                f"{request.name!r} begins; wait for that, or give one of the orders {indices[-8:]} as order"
+                f"{request.name!r} begins; wait for that, or give one of the monitors {indices[-8:]} as order"
             )
         at = indices.index(request.order or (begun or named[:1])[-1].index)
         return named[at], indices[:at]
@@ -246,11 +246,11 @@ class Past:
             last, time = end, math.nan
         is_short = reach.has_stopped or self._finisher.lacks.get(placed.index) == LEFT_OUT or bool(placed.ended_by)
         often = args.get("every", 1), args.get("every_time", 0.0)
-        stopped = self.bearings.stopped(placed.index)
+        stopped = self.run_position.stopped(placed.index)
         if stopped and ends[0] is None:
             last = max(last, stopped.stopped_step or 0)
         owed = Owed(last, *often, placed.time, time, reach.is_heard and not stopped, is_short)
-        return series.Subject(args["name"], placed.index, placed.step, self.bearings.lineage, owed)
+        return series.Subject(args["name"], placed.index, placed.step, self.run_position.lineage, owed)
 
     async def _spec_of(self, name: str) -> ObjectSpec:
         """A reply needs its object's declaration, which may have outlived the object and the ranks."""
@@ -258,7 +258,7 @@ class Past:
             return spec
         if note := await self.get(f"object/{name}"):
             return codec.decoder(ObjectSpec).decode(note.data)
-        if spec := next((it for it in self.bearings.objects if it.name == name), None):
+        if spec := next((it for it in self.run_position.objects if it.name == name), None):
             return spec
         raise Unavailable(f"this gateway has not heard how {name!r} is declared")
 
@@ -276,7 +276,9 @@ class Past:
     def _settled(self) -> tuple[int, int]:
         """An attempt and a turn, before which alarms wait for nothing more. After an outage, offers may yet come."""
         offered, is_early = {it.attempt for it in self._offers()}, self._clock() < self._cut_off_at + RETURN_S
-        earlier = [at for at, _ in self.bearings.lineage[:-1] if at in offered or (is_early and at not in self._taken)]
+        earlier = [
+            at for at, _ in self.run_position.lineage[:-1] if at in offered or (is_early and at not in self._taken)
+        ]
         return min([self.collector.settled, *[(attempt, 0) for attempt in earlier]])
 
     async def _recall_earlier(self) -> None:
@@ -290,13 +292,13 @@ class Past:
                     self._taken[it.attempt] = it.end
                     await self._alarms.test_anew()
 
-    async def _keep_bearings(self) -> None:
+    async def _keep_run_position(self) -> None:
         run_state = self._run_state
         while True:
             await asyncio.sleep(_LOOK_S)
             with suppress(Unavailable):
                 if not (run_state.vitals.ended or run_state.dead):
-                    await self.bearings.note(self.collector.is_heard, False)
+                    await self.run_position.note(self.collector.is_heard, False)
                 elif (heard := (run_state.attempt, run_state.heard)) != self._collected:
                     await self.take_last_turns()
                     self._collected = heard

@@ -107,7 +107,7 @@ class Accounts:
             crowding=-votes[2],
             answer_steps=math.ceil(rhythm.answer_steps / ballot_steps) * ballot_steps,
             lag_steps=lag_steps,
-            dear_meetings=rhythm.meetings.are_dear,
+            expensive_meetings=rhythm.meetings.are_expensive,
             backlogged=self.has_backlog and rhythm.slows_backlog,
         )
         self.pace = Pace(controller.allowance.budget, rhythm.step_s)

@@ -26,18 +26,18 @@ from typing import Any
 import numpy as np
 
 from livesteer.budget import clock
-from livesteer.budget.orders import OrdersPace
+from livesteer.budget.monitors import MonitorsPace
 from livesteer.budget.rhythm import STARTING_PERIODS
-from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, DEAR_FETCH_S, FRAMES, ORDERS, UPKEEP, Sensor
+from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, EXPENSIVE_FETCH_S, FRAMES, ORDERS, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, APPLIED, BALLOTS, ENDED, PAUSED, PROVED, SAFE, UNTIMED
 from livesteer.frames.fence import fence
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
-from livesteer.rank import standing
+from livesteer.rank import persistent
 from livesteer.rank.boundary import parting
 from livesteer.rank.boundary.accounts import Accounts
-from livesteer.rank.boundary.due import Frame, Standing, are_answers_due, decide
+from livesteer.rank.boundary.due import Frame, Situation, are_answers_due, decide
 from livesteer.rank.boundary.lane import Lane
 from livesteer.rank.boundary.refreshes import NOT_ASKED, REFRESHED, Refreshes
 from livesteer.rank.boundary.voter import Voter
@@ -45,10 +45,10 @@ from livesteer.rank.collectives.comm import Timed
 from livesteer.rank.commands.commands import NOTHING, Commands
 from livesteer.rank.commands.effects import Effects
 from livesteer.rank.log.opening import AttemptStart
+from livesteer.rank.monitors.early_checkpoints import Publishing
+from livesteer.rank.monitors.monitors import Duties
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
-from livesteer.rank.orders.early_checkpoints import Publishing
-from livesteer.rank.orders.orders import Duties
 from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
 
@@ -68,7 +68,7 @@ class Boundary:
         *("_kept_serial", "_lane", "_last_due", "_ledger", "_may_fall_due", "_node", "_objects", "_ordinal", "_passed"),
         *("_passed_before", "_passed_word", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
         *("_sensor", "_settled", "_skips", "_steps", "_stood_at", "_unfinished", "_untimed", "_voted", "_voter"),
-        *("_words", "_writer", "accounts", "before_standing_frame", "_excused", "_lazy", "_refreshes", "looking"),
+        *("_words", "_writer", "accounts", "before_paused_frame", "_excused", "_lazy", "_refreshes", "looking"),
     )
 
     def __init__(
@@ -104,7 +104,7 @@ class Boundary:
         self._binding_clock: Callable[[], float] | None = None
         self._binding_s = 0.0
         self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
-        pace = self.accounts.controller.orders if opening.attempt else OrdersPace()  # A replay has no budget.
+        pace = self.accounts.controller.orders if opening.attempt else MonitorsPace()  # A replay has no budget.
         self._duties = Duties(commands.orders, objects, comm, commands.resumed, shelf, pace, self.accounts.laps)
         commands.resumed.duties.clear()
         self._lane = Lane(objects, publisher.bindings, self._duties)
@@ -122,7 +122,7 @@ class Boundary:
         self._reduces = False  # True if the last boundary had an `agree`.
         self._voted = False  # True if a ballot has been counted.
 
-        self.before_standing_frame: Callable[[], object] = bool  # A pause has no other place to update parameters.
+        self.before_paused_frame: Callable[[], object] = bool  # A pause has no other place to update parameters.
 
         # What is due, as the last ballot settled.
         self._last_due = self._ledger.applied
@@ -151,7 +151,7 @@ class Boundary:
         self._announced = 0
         # How many boundaries there have been, and had been at the last frame, answers and batch.
         self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
-        self._stood_at = 0  # So many had passed when standing questions last made the next one answer.
+        self._stood_at = 0  # So many had passed when persistent questions last made the next one answer.
         self._unfinished = 0  # The clock has ended so many batches in a row with entries left over.
 
     def agree(self, value: float, step: int) -> float:
@@ -273,8 +273,8 @@ class Boundary:
             if is_showing:
                 self._sensor.begin()
                 self._show(step, time, False)
-        if self._voter.standing_least < inf:
-            self._plan_standing()
+        if self._voter.persistent_least < inf:
+            self._plan_persistent()
         if self._bindings.bounded:
             self._bindings.end_bounds()
 
@@ -321,7 +321,7 @@ class Boundary:
         self._duties.end(int(step), publishing)
         self._objects.check()
         # The run ends with the newest frame for which any rank had room. One that is read in place may yet be lost.
-        last = -np.array([self._kept_serial, self._publisher.fleeting], float)
+        last = -np.array([self._kept_serial, self._publisher.in_place], float)
         if self._attempt:
             self._comm.minimum(last)
         if writer:
@@ -389,7 +389,7 @@ class Boundary:
         )
         if not (self._may_fall_due or self._framing or voter.asked):
             return
-        standing = Standing(
+        situation = Situation(
             applied,
             frontier,
             self._unfinished,
@@ -400,7 +400,7 @@ class Boundary:
             voter.asked,
             self._commands.changes != self._changes_shown,
         )
-        due = decide(standing, rhythm)
+        due = decide(situation, rhythm)
         self._last_due = due.last
         self._commanding |= self._last_due > applied
         self._asked |= due.answers
@@ -460,7 +460,7 @@ class Boundary:
         effects = (
             self._apply_commands(self._ledger.applied if waits else self._last_due) if self._commanding else NOTHING
         )
-        if self._commands.pauses.standing and not waits:
+        if self._commands.pauses.paused and not waits:
             effects = self._stand(step, nan if time is None else time)
         self._effects.begin(bool(effects), sampled=self._settled)
         return effects
@@ -476,15 +476,15 @@ class Boundary:
             self._decide()
         with self._unaccounted():
             try:
-                while pauses.standing:
+                while pauses.paused:
                     if changed:
-                        self.before_standing_frame()
+                        self.before_paused_frame()
                     if changed or voter.asked:
-                        self._show_standing(step, time, changed)
+                        self._show_paused(step, time, changed)
                     pauses.nap()
                     stays = 0.0 if self._commands.failures.is_exit else pauses.vote()
-                    pauses.standing = voter.vote_standing(stays, step, pauses.reduce) > 0
-                    if changed := pauses.standing and voter.ballot.frontier > self._ledger.applied:
+                    pauses.paused = voter.vote_paused(stays, step, pauses.reduce) > 0
+                    if changed := pauses.paused and voter.ballot.frontier > self._ledger.applied:
                         effects = self._apply_commands(voter.ballot.frontier)
             finally:
                 self._words[PAUSED] = self._unfinished = 0
@@ -496,8 +496,8 @@ class Boundary:
         self._commands.raise_held()
         return effects | self._commands.take_effects()
 
-    def _show_standing(self, step: int, time: float, changed: bool) -> None:
-        """As `_show`, for a step that is yet to be published. Orders and standing questions wait for that."""
+    def _show_paused(self, step: int, time: float, changed: bool) -> None:
+        """As `_show`, for a step that is yet to be published. Orders and persistent questions wait for that."""
         self._words[PAUSED] = int(step) + 1
         self._words[ANSWERING] = 0
         self._keeping = _LASTING if changed else _NONE
@@ -513,7 +513,7 @@ class Boundary:
                     self._objects.check()
                     self._show_objects()
                     self._keep_frame(step, time)
-                    self._commands.tell_standing()
+                    self._commands.tell_paused()
                     self._show_state(step, time)
         finally:
             self._ordinal -= 1
@@ -641,7 +641,7 @@ class Boundary:
             self._sensor.end(COPIES if self._keeping is _LASTING else FRAMES)
 
     def _serve(self, step: int, time: float) -> bool:
-        """True if the orders have left something for the agent."""
+        """True if the monitors have left something for the agent."""
         duties = self._duties
         if not duties.has_work:
             duties.pass_over(int(step))
@@ -652,7 +652,7 @@ class Boundary:
         if looks and self._objects.audited:
             duties.audit_meshes(self._steps, self._voter.parted)
         news = self._lane.serve(self._node, (int(step), time, self._ledger.applied, self._ordinal), looks)
-        self._sensor.end_orders()
+        self._sensor.end_monitors()
         return news
 
     def _answer(self, step: int, time: float) -> None:
@@ -667,19 +667,19 @@ class Boundary:
             )
             self._words[ANSWERING] = 0
 
-    def _plan_standing(self) -> None:
-        """After a `publish`, while some node has standing questions."""
-        self._vote_on_standing()
+    def _plan_persistent(self) -> None:
+        """After a `publish`, while some node has persistent questions."""
+        self._vote_on_persistent()
         is_affordable = self._steps - self._stood_at >= self._rhythm.answer_steps
-        if is_affordable and standing.is_due(self._voter.standing_least, self._ordinal + 1):
+        if is_affordable and persistent.is_due(self._voter.persistent_least, self._ordinal + 1):
             self._stood_at = self._steps
             self._asked = self._may_fall_due = True
             if self._agreed:
                 self._look()
 
-    def _vote_on_standing(self) -> None:
+    def _vote_on_persistent(self) -> None:
         node = self._node
-        self._voter.standing = node.standing.vote(self._ordinal) if node and node.standing else inf
+        self._voter.persistent = node.persistent.vote(self._ordinal) if node and node.persistent else inf
 
     def _announce(self, step: int, time: float, news: bool, listed: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
@@ -704,8 +704,8 @@ class Boundary:
         if node := self._node:
             self._follow_agent(node)
             self._words[UNTIMED] = self._commands.timeline.untimed_call
-            node.follow_standing(clock.now_s())
-            self._vote_on_standing()
+            node.follow_persistent(clock.now_s())
+            self._vote_on_persistent()
             if node.speaks:
                 allowance = self.accounts.controller.allowance
                 node.board.write_state(int(step), time, self._rhythm.step_s, self._regular_from, allowance)
@@ -767,10 +767,10 @@ class Boundary:
         publisher = self._publisher
         publisher.fetching_s = 0.0
         cost_s = publisher.estimate_s(self._objects.own.values(), lasting)
-        if publisher.fetching_s <= DEAR_FETCH_S:
+        if publisher.fetching_s <= EXPENSIVE_FETCH_S:
             return cost_s
         fetch_s = min(publisher.fetching_s, self._sensor.end(COPIES), spent_s)
-        return cost_s + fetch_s * (fetch_s > DEAR_FETCH_S)
+        return cost_s + fetch_s * (fetch_s > EXPENSIVE_FETCH_S)
 
     def _join_node(self) -> None:
         writer = self._writer

@@ -14,7 +14,7 @@ from livesteer.model.entries import Entry, chain, short_hash
 from livesteer.rank.log.ledger import BLOB_KEY, Ledger
 
 WORDS_MAX = 256
-_ROOM = ((0.1, WORDS_MAX), (0.01, 64))  # from a step's seconds; a stock write takes about 30 words
+_ROOM = ((0.1, WORDS_MAX), (0.01, 64))  # from a step's seconds; a built-in write takes about 30 words
 
 
 def room(step_s: float) -> int:

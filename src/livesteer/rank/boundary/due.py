@@ -17,7 +17,7 @@ class Frame(IntEnum):
     LASTING = 2
 
 
-class Standing(Struct, gc=False):
+class Situation(Struct, gc=False):
     """Where the run stands after a ballot."""
 
     applied: int
@@ -42,17 +42,17 @@ def are_answers_due(unanswered_steps: int, rhythm: Rhythm) -> bool:
     return unanswered_steps + 1 >= rhythm.answer_steps
 
 
-def decide(standing: Standing, rhythm: Rhythm) -> Due:
-    # Entries wait only behind a backlog of dear ones, and never behind a single one.
-    steps = standing.uncommanded_steps + 1
-    held = steps < rhythm.backlog_steps and standing.unfinished > 1 and not standing.cancelling
-    last = standing.applied if held or steps < rhythm.command_steps else standing.frontier
-    answers = standing.asked and are_answers_due(standing.unanswered_steps, rhythm)
+def decide(situation: Situation, rhythm: Rhythm) -> Due:
+    # Entries wait only behind a backlog of expensive ones, and never behind a single one.
+    steps = situation.uncommanded_steps + 1
+    held = steps < rhythm.backlog_steps and situation.unfinished > 1 and not situation.cancelling
+    last = situation.applied if held or steps < rhythm.command_steps else situation.frontier
+    answers = situation.asked and are_answers_due(situation.unanswered_steps, rhythm)
     # A command's result is shown at once, since every query waits for a frame that has the confirmed ones.
-    commanded = standing.unframed_commands or last > standing.applied
+    commanded = situation.unframed_commands or last > situation.applied
     if rhythm.copy_due:
         frame = Frame.LASTING
-    elif rhythm.regular and (commanded or standing.unframed_steps + 1 >= rhythm.frame_steps):
+    elif rhythm.regular and (commanded or situation.unframed_steps + 1 >= rhythm.frame_steps):
         frame = Frame.FRESH
     else:
         frame = Frame.NONE

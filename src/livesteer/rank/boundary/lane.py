@@ -1,4 +1,4 @@
-"""The boundary lane: a rank answers stock views from the solver's live arrays, inside `publish`.
+"""The boundary lane: a rank answers built-in views from the solver's live arrays, inside `publish`.
 
 The ballot decides which batches a boundary answers, so that all ranks answer each one at the same step. For each
 gateway it finds the highest batch that any node has, but none beyond the lowest of the nodes that are wary, which
@@ -17,9 +17,9 @@ from typing import Any
 from livesteer.model.pieces import make_pieces
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.bindings.device.asking import foresee
+from livesteer.rank.monitors.monitors import Duties
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
-from livesteer.rank.orders.orders import Duties
 from livesteer.views.batch import answer_staged
 
 
@@ -39,11 +39,11 @@ class Lane:
         node: Node,
         batches: list[tuple[int, int, int]],
         mark: tuple[int, float, int, int],
-        with_standing: bool = True,
+        with_persistent: bool = True,
     ) -> None:
         """`mark` is the step, time, index and ordinal."""
         self._mark = mark
-        asked = batches + node.standing.batches(mark[3]) if node.standing and with_standing else batches
+        asked = batches + node.persistent.batches(mark[3]) if node.persistent and with_persistent else batches
         if self._bindings.any_remote:
             foresee(node.board, asked, self._objects.live_meshes)
         answer_staged(node.board, node.outbox, asked, mark, self._pieces_of)

@@ -104,7 +104,7 @@ class Voter(Votes):
         self._gateways = gateways
         self.ballot = Ballot(commands.ledger, comm)
         self._likeness = Likeness(comm, report)
-        self.standing = inf
+        self.persistent = inf
         self._shown_step = -1
 
         # What the last ballot has found.
@@ -208,7 +208,7 @@ class Voter(Votes):
         self._sensor = sensor
         self.follow_node(self._node)
 
-    def vote_standing(self, value: float, step: int, reduce: Callable[[np.ndarray], None]) -> float:
+    def vote_paused(self, value: float, step: int, reduce: Callable[[np.ndarray], None]) -> float:
         """A ballot of a run that is paused, which never settles the accounts. Collective."""
         called, self._called = self._called, False
         self.cast(value, step, self._commands.habits, self._objects.changed)

@@ -4,10 +4,10 @@ Whatever the library knows can go wrong is decided on all ranks before the first
 and other libraries can still fail after that, and what the command has written is then put back (undo.py). A rank may
 lack a command's object, so no collective depends on what kind of object it is.
 
-A stock write is staged before that vote, so the same reduction decides its fate. A rank that holds nothing of its box
-just votes. The vote also *clears* a field in NumPy arrays that has no `on_edit`: until the solver has control again,
-more writes to it need none. A write with no vote leaves its fate open until its batch ends (fates.py). A parameter's
-set ends alike on all ranks, so each knows its fate.
+A built-in write is staged before that vote, so the same reduction decides its fate. A rank that holds nothing of its
+box just votes. The vote also *clears* a field in NumPy arrays that has no `on_edit`: until the solver has control
+again, more writes to it need none. A write with no vote leaves its fate open until its batch ends (fates.py). A
+parameter's set ends alike on all ranks, so each knows its fate.
 
 An `on_edit` may refuse any write. So numbers that are written to such a mesh in a row are written *on trial*, and then
 share one vote. The first that any rank could not take is put back with those after it, and they run again one by one.
@@ -53,7 +53,7 @@ from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import TYPED, Parameters
 from livesteer.wire import codec
 
-VETTED_FORMAT = 3  # From this format on, stock commands are checked on all ranks before any writes.
+VETTED_FORMAT = 3  # From this format on, built-in commands are checked on all ranks before any writes.
 STAGED_FORMAT = 4  # From this format on, writes are staged before the vote, and can end as partial.
 # Why a write can fail in code that isn't ours: its binding is not proved yet, it calls `on_edit`, or it is to a device.
 _UNPROVED, _HOOKED, _REMOTE = 1, 2, 3
@@ -102,8 +102,8 @@ class Applier:
         self._is_first_attempt = is_first_attempt
         self._found: set[Hashable] = set()  # The forms of command that some rank has declared.
         self._holders: dict[str, int] = {}  # The first rank with each parameters object that some rank lacks.
-        self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a stock write.
-        # The fields whose stock writes run the solver's code on some rank, with what they run.
+        self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a built-in write.
+        # The fields whose built-in writes run the solver's code on some rank, with what they run.
         self._watched: dict[Hashable, float] = {}
         # By an object's key and a field, it gives the object's name and incarnation.
         self._cleared: dict[Hashable, tuple[str, int]] = {}
@@ -113,7 +113,7 @@ class Applier:
         self._memory = bytearray(_ONE_PART.size)
         self._votes = np.frombuffer(self._memory)
         self._several = False  # True if this batch may have more than one command.
-        self._by_stock: set[str] = set()  # What this group's stock commands have edited.
+        self._by_builtin: set[str] = set()  # What this group's built-in commands have edited.
         self._on_trial: list[tuple[Result, Originals | None]] = []
         self._is_trial_lost = False  # True once one has been in this batch.
 
@@ -122,7 +122,7 @@ class Applier:
         self.rules = self._bindings.rules = rules
         self._has_put_back = self._bindings.has_new_table = False
         self._bindings.edited.clear()
-        self._by_stock.clear()
+        self._by_builtin.clear()
         if rules >= STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
             return result
         self._whereabouts = Whereabouts(self._comm, firm)
@@ -133,7 +133,7 @@ class Applier:
         return self._with_changes(command, result)
 
     def stage_again(self, command: Command, arrays: Arrays, rules: int) -> None:
-        """Collective, for a stock write that an earlier attempt rejected. Its `on_edit` had been called by then."""
+        """Collective, for a built-in write that an earlier attempt rejected. Its `on_edit` had been called by then."""
         self.rules = self._bindings.rules = rules
         self._examine(command, arrays, False, self._consult(self.targets.get(command.key), command))
 
@@ -150,7 +150,7 @@ class Applier:
 
     def may_try(self, command: Command) -> bool:
         """Whether it may be written on trial. The same on all ranks."""
-        is_number = command.stock and command.name in ("set", "add") and "ids" not in command.args
+        is_number = command.builtin and command.name in ("set", "add") and "ids" not in command.args
         if self._is_trial_lost or not is_number or command.surveyed or command.blob or command.format < WHOLE_FORMAT:
             return False
         return self._watched.get(_field_of(command)) == _HOOKED and self._is_everywhere(command)
@@ -174,9 +174,9 @@ class Applier:
         """Collective, for `count` writes. Gives the results of those that stand, which are the first few or all."""
         fates = [FATES.index(result.fate) for result, _ in self._on_trial]
         self._comm.minimum(votes := np.array(fates + [0] * (count - len(fates)), np.float64))
-        standing = takewhile(("applied", "partial", "missed").__contains__, [FATES[int(it)] for it in votes.tolist()])
+        succeeded = takewhile(("applied", "partial", "missed").__contains__, [FATES[int(it)] for it in votes.tolist()])
         self._bindings.end_bounds()
-        return [replace(self._on_trial.pop(0)[0], fate=fate, decided=True) for fate in standing]
+        return [replace(self._on_trial.pop(0)[0], fate=fate, decided=True) for fate in succeeded]
 
     def put_back_trial(self, is_lost: bool) -> None:
         """Put back whatever `end_trial` has not let stand. After a lost one, the batch has no other."""
@@ -203,7 +203,7 @@ class Applier:
 
     def _run_unvoted(self, command: Command, arrays: Arrays) -> Result | None:
         """A command that needs no word from the other ranks. None, on all of them, if this one does."""
-        if not command.stock or command.surveyed or self._form_of(command) not in self._found:
+        if not command.builtin or command.surveyed or self._form_of(command) not in self._found:
             return None
         field = command.args.get("field")
         known = self._cleared.get((command.key, field if type(field) is str else None))
@@ -224,7 +224,7 @@ class Applier:
     def _sets_plain_values(self, command: Command) -> bool:
         if not isinstance(target := self.targets.get(command.key), Parameters) or command.blob:
             return False
-        if not (self._is_everywhere(command) and (declared := target.spec.commands[command.name]).stock):
+        if not (self._is_everywhere(command) and (declared := target.spec.commands[command.name]).builtin):
             return False
         return all([type(it) in _PLAIN.get(declared.params[name].type, ()) for name, it in command.args.items()])
 
@@ -238,7 +238,7 @@ class Applier:
         """Add what a failure has left edited. Collective."""
         if result.fate != "failed" or not result.decided:
             return result
-        changed, dealt = self.verdicts.gather(self._bindings.edited | self._by_stock, self._digest_pieces())
+        changed, dealt = self.verdicts.gather(self._bindings.edited | self._by_builtin, self._digest_pieces())
         words = "; what it had written was put back" * self._has_put_back + _sequel(command, result, changed)
         return replace(result, changed=changed, dealt=dealt, error=end_with(result.error, words))
 
@@ -254,7 +254,7 @@ class Applier:
 
     def _run_one(self, command: Command, arrays: Arrays) -> Result:
         self._writable.clear()  # An earlier group's vote has not called `on_edit`.
-        if not (command.stock and self.rules >= STAGED_FORMAT and self._is_in_doubt(command)):
+        if not (command.builtin and self.rules >= STAGED_FORMAT and self._is_in_doubt(command)):
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
         target = self.targets.get(command.key)
         staged: Staged | None
@@ -295,12 +295,12 @@ class Applier:
         """What the declarations must allow. In the first attempt, the gateway has checked against those very ones."""
         if self._is_first_attempt:
             return command.key
-        return command.key, command.name, command.stock, *command.args, *command.units.items()
+        return command.key, command.name, command.builtin, *command.args, *command.units.items()
 
     def _is_in_doubt(self, command: Command) -> bool:
         if self._form_of(command) not in self._found or command.key in self._holders:
             return True
-        if not command.stock:
+        if not command.builtin:
             return False
         if command.surveyed or command.blob or (not self._writable and isinstance(command.args.get("field"), str)):
             return True
@@ -317,7 +317,7 @@ class Applier:
         if any([part.checked for part in parts]):
             self.doubt_bindings()
         elif not refused and self.rules >= VETTED_FORMAT:
-            self._writable.update([_field_of(part) for part in parts if part.stock])
+            self._writable.update([_field_of(part) for part in parts if part.builtin])
         return refused
 
     def _examine(
@@ -335,7 +335,7 @@ class Applier:
                 cause = Cause.CHECK
                 if checking:
                     check(target, **arguments)
-            elif command.stock and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT:
+            elif command.builtin and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT:
                 # Staging calls `on_edit`, which shouldn't hear of a write that a survey may yet reject.
                 if found is None or (command.surveyed and target.on_edit):
                     _check_write(target, arguments)
@@ -368,7 +368,7 @@ class Applier:
             target = self.targets.get(part.key)
             unproved = False
             watched = 0
-            if part.stock and isinstance(target, Fielded):
+            if part.builtin and isinstance(target, Fielded):
                 binding = target.bound.get(part.args.get("field", ""))
                 unproved = target.has_remote or (binding is not None and binding.writes_may_fail)
                 watched = _REMOTE if target.has_remote else _UNPROVED * unproved if target.on_edit is None else _HOOKED
@@ -432,7 +432,7 @@ class Applier:
         results: list[Result] = []
         first_own = _first_own(parts)
         may_undo = stops and any([self._may_fail(it) for it in parts[1 : first_own + 1]])
-        originals = Originals() if may_undo else None  # of the stock commands that it begins with
+        originals = Originals() if may_undo else None  # of the built-in commands that it begins with
         left: list[Hashable] | None = None  # their fingerprint, as the solver's own command begins
         self._reacted = False
         for place, part in enumerate(parts):
@@ -446,8 +446,8 @@ class Applier:
                 left = originals.fingerprint()
             earlier = originals if place < first_own else None
             results.append(refused or self._perform(part, arrays[place], earlier=earlier))
-            if part.stock and place < first_own:
-                self._by_stock.update(self._bindings.edited)
+            if part.builtin and place < first_own:
+                self._by_builtin.update(self._bindings.edited)
                 self._bindings.edited.clear()
             if stops and results[-1].decided and results[-1].fate == "failed":
                 break
@@ -455,16 +455,16 @@ class Applier:
         if result.fate == "failed" and originals and 1 < len(results) <= first_own + 1:
             by_solver = set(self._bindings.edited)
             if self._take_back(originals, left, firm if firm and firm.part == result.part else None):
-                for part in [it for it in parts[: len(results)] if it.stock and it.key in self._holders]:
+                for part in [it for it in parts[: len(results)] if it.builtin and it.key in self._holders]:
                     self._share_values(part)
                 self._bindings.edited &= by_solver
-                self._by_stock.clear()
+                self._by_builtin.clear()
                 return replace(result, undone=True)
         return result
 
     def _may_fail(self, command: Command) -> bool:
         """Whether it runs any of the solver's code, once it has been vetted. The same on all ranks."""
-        return not command.stock or bool(self._watched.get(_field_of(command)))
+        return not command.builtin or bool(self._watched.get(_field_of(command)))
 
     def _put_back(self, originals: Originals, edited_before: frozenset[str]) -> bool:
         """Collective, once a command has failed. False if cells must stay, as after a new layout. No parameter does."""
@@ -548,7 +548,7 @@ class Applier:
         is_put_back = originals and puts_back and result.fate == "failed" and self._put_back(originals, edited)
         if originals and earlier and not is_put_back:
             earlier.extend(originals)
-        if not command.stock:
+        if not command.builtin:
             self.doubt_bindings()
         if command.key in self._holders and self.rules >= VETTED_FORMAT:
             self._share_values(command)
@@ -583,7 +583,7 @@ class Applier:
         try:
             if not staged:
                 arguments = self._arguments(target, command, arrays) | found
-                if not (command.stock and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT):
+                if not (command.builtin and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT):
                     return self._call_handler(target, command, arguments)
                 staged = self._stage(target, command, arguments)
             if originals and staged.writes and isinstance(target, Fielded):
@@ -603,7 +603,7 @@ class Applier:
     def _call_handler(self, target: Steerable, command: Command, arguments: dict[str, Any]) -> Result:
         pieces = target.handlers[command.name].apply(target, **arguments)
         declared = target.spec.commands[command.name].params.values()
-        if pieces == 0 and self.rules > 1 and (command.stock or any([it.type == "region" for it in declared])):
+        if pieces == 0 and self.rules > 1 and (command.builtin or any([it.type == "region" for it in declared])):
             return Result("missed")
         return Result("applied", False, pieces or 0)
 
@@ -628,13 +628,13 @@ class Applier:
         root = self._holders[command.key]
         data = None
         if isinstance(target, Parameters) and root == self._comm.rank:
-            names = [*command.args, *[it.param for it in command.uploads]] if command.stock else target.values
+            names = [*command.args, *[it.param for it in command.uploads]] if command.builtin else target.values
             data = codec.encode({name: it for name, it in target.saved().items() if name in names or name == TYPED})
         if (data := self._comm.broadcast(data, root)) and target is None:
             self.values_elsewhere.setdefault(command.key, {}).update(codec.decode(data))
 
     def _consult(self, target: Steerable | None, command: Command) -> dict[str, Any]:
-        """What a stock write must learn from the other ranks before it is staged, as further arguments.
+        """What a built-in write must learn from the other ranks before it is staged, as further arguments.
 
         Collective for whatever looks like one that depends on others' patches, or one to the points in a region.
         Format 1 chose ghosts by their own positions.
@@ -642,7 +642,7 @@ class Applier:
         if command.surveyed and self.rules >= WHOLE_FORMAT and reach.may_hide(command):
             return consult(self._comm, target if isinstance(target, Mesh) else None, command, self.rules)
         by_id = "ids" in command.args or (self.rules >= VETTED_FORMAT and command.blob and command.blob.param == "ids")
-        if not (command.stock and by_id and isinstance(command.args.get("region"), list | dict) and self.rules > 1):
+        if not (command.builtin and by_id and isinstance(command.args.get("region"), list | dict) and self.rules > 1):
             return {}
         points = target if isinstance(target, Points) else None
         ghosts = follow_owners(self._comm, points, command.args["region"], as_format_2=self.rules == 2)
@@ -652,7 +652,7 @@ class Applier:
         arguments = params.bind(target.spec, target.spec.commands[command.name].params, command.args)
         if arrays:
             arguments.update(zip([blob.param for blob in command.uploads], arrays, strict=True))
-        if command.stock and isinstance(target, Parameters) and self.rules >= VETTED_FORMAT:
+        if command.builtin and isinstance(target, Parameters) and self.rules >= VETTED_FORMAT:
             return target.conform(arguments)
         return arguments
 
@@ -670,9 +670,9 @@ def _passes_by(target: Steerable | None, command: Command) -> bool:
 def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:
     """A refusal, unless the object is declared as it was when the command was logged."""
     declared = spec.commands.get(command.name)
-    is_write = command.stock and spec.traits.spatial
-    if declared is None or declared.stock != command.stock:
-        problem = f"has no {'stock' if command.stock else 'own'} command {command.name!r}"
+    is_write = command.builtin and spec.traits.spatial
+    if declared is None or declared.builtin != command.builtin:
+        problem = f"has no {'builtin' if command.builtin else 'own'} command {command.name!r}"
     elif is_write and command.args.get("field") not in spec.fields:
         problem = f"has no field {command.args.get('field')!r}"
     elif not is_write and (lacking := {*command.args, *[it.param for it in command.uploads]} - declared.params.keys()):
@@ -685,7 +685,7 @@ def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:
 
 
 def _check_write(target: Fielded, arguments: dict[str, Any], announced: bool = False) -> None:
-    """Raise unless a stock write would reach the solver, at the right cells."""
+    """Raise unless a built-in write would reach the solver, at the right cells."""
     if target.is_empty:
         return
     target.check_writable(field := arguments["field"])
@@ -702,11 +702,15 @@ def _check_write(target: Fielded, arguments: dict[str, Any], announced: bool = F
 def _field_of(command: Command) -> tuple[str, Any, bool]:
     """Also whether it chooses points by id, which needs one more check."""
     field = command.args.get("field")
-    return command.key, field if command.stock and isinstance(field, str) else None, command.args.get("ids") is not None
+    return (
+        command.key,
+        field if command.builtin and isinstance(field, str) else None,
+        command.args.get("ids") is not None,
+    )
 
 
 def _first_own(parts: Sequence[Command]) -> int:
-    return next((place for place, it in enumerate(parts) if not it.stock), len(parts))
+    return next((place for place, it in enumerate(parts) if not it.builtin), len(parts))
 
 
 def _at(parts: Sequence[Command], place: int, result: Result) -> Result:

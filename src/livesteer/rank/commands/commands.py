@@ -24,7 +24,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from livesteer import _native
-from livesteer.budget.orders import room_us
+from livesteer.budget.monitors import room_us
 from livesteer.budget.sensor import UPKEEP
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
@@ -33,7 +33,7 @@ from livesteer.model.entries import (
     FOLLOW,
     GROUP,
     KINDS,
-    ORDER_KINDS,
+    MONITOR_KINDS,
     PAUSING,
     RAN,
     SCHEDULE,
@@ -52,7 +52,7 @@ from livesteer.model.entries import (
     unknown_kind,
 )
 from livesteer.model.errors import UsageError
-from livesteer.model.orders import Orders
+from livesteer.model.monitors import Monitors
 from livesteer.model.series import NEEDS_TIME
 from livesteer.model.spec import name_in
 from livesteer.rank.bindings.binding import Bindings
@@ -81,7 +81,7 @@ from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
-_PACE_SLACK = 1.25  # Steps may have become so much quicker since a gateway found room for an order.
+_PACE_SLACK = 1.25  # Steps may have become so much quicker since a gateway found room for a monitor.
 _TRIAL_WRITES_MAX = 32
 
 
@@ -136,7 +136,7 @@ class Commands:
         self.agree = self._applier.verdicts.agree
         self.targets = self._applier.targets
         self.values_elsewhere = self._applier.values_elsewhere
-        self.orders: Orders = codec.decoder(Orders).decode(resumed.orders) if resumed.orders else Orders()
+        self.orders: Monitors = codec.decoder(Monitors).decode(resumed.orders) if resumed.orders else Monitors()
         if self._attempt > 1:
             self.orders.begin_attempt(self._attempt, max(resumed.attempt, 1), resumed.step)
         self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
@@ -187,7 +187,7 @@ class Commands:
     @property
     def busy(self) -> bool:
         """Whether the next boundary needs `apply` even if no entry is due. Ranks may differ in this."""
-        return bool(self.expecting or self._outcomes.astray or self._reactions.effects or self._fates.unwritten)
+        return bool(self.expecting or self._outcomes.diverged or self._reactions.effects or self._fates.unwritten)
 
     @property
     def step(self) -> int:
@@ -238,8 +238,8 @@ class Commands:
         It stops short of `last` once handlers and reactions have taken `allowed_s`.
         While the run stands it may be called again, and keeps the effects and any error until the run goes on.
         """
-        if self._outcomes.astray or self.timeline.step > self._repeats.closing_step:
-            self._outcomes.go_astray(self._outcomes.astray or cannot_pass(self._repeats.next_closing()))
+        if self._outcomes.diverged or self.timeline.step > self._repeats.closing_step:
+            self._outcomes.diverge(self._outcomes.diverged or cannot_pass(self._repeats.next_closing()))
         if self._old_timed:
             self._check_old_timed_actions()
         if self.deletions.unwritten:
@@ -247,7 +247,7 @@ class Commands:
         if self._inherited:
             inherited, self._inherited = self._inherited, {}
             if why := self.deletions.objection(inherited, self.incarnations):
-                self._outcomes.go_astray(why)
+                self._outcomes.diverge(why)
         if self._fates.unwritten:
             self._fates.write(None)
         self.pauses.reach(self.timeline.step, self.is_last)
@@ -261,11 +261,11 @@ class Commands:
             self._run_batch(last, allowed_s)
         if self._reactions.owed and not self.is_last:  # A command that sealing brings may share them.
             _native.without_traps(self._react_to_series, ())
-        if self.failures.held is not None and not self.is_last and (self.failures.spoiled or not self.pauses.standing):
+        if self.failures.held is not None and not self.is_last and (self.failures.spoiled or not self.pauses.paused):
             self.raise_held()
         if self._schedules.waiting:
             self._revise_actions(self.timeline.step + (not self.timeline.untimed_call))
-        return NOTHING if self.is_last or self.pauses.standing else self.take_effects()
+        return NOTHING if self.is_last or self.pauses.paused else self.take_effects()
 
     def note_cost(self, batch_s: float) -> None:
         """Make the receipts add up to no more than this. Their clock runs on while other processes have the core."""
@@ -273,7 +273,7 @@ class Commands:
             for receipt in self._fates.unwritten:
                 receipt.cost_s *= batch_s / total_s
 
-    def tell_standing(self) -> None:
+    def tell_paused(self) -> None:
         """Let the agent read the new receipts of a run that stands. They have cost its steps nothing."""
         self.note_cost(0.0)
         self._fates.write(self.timeline.time)
@@ -291,8 +291,8 @@ class Commands:
         Timed actions from before format 4 run here if `apply` was given no time. The next returns their effects.
         `aftermath_s` is what the solver has spent on those that the last one returned.
         """
-        if self._outcomes.astray:
-            raise UsageError(self._outcomes.astray)
+        if self._outcomes.diverged:
+            raise UsageError(self._outcomes.diverged)
         for receipt in self._fates.unwritten:
             receipt.cost_s += aftermath_s / len(self._fates.unwritten)
         if self.timeline.time is None:
@@ -315,7 +315,7 @@ class Commands:
     @property
     def saves_together(self) -> bool:
         """The ranks meet even if there is no track, so that a solver which saves on only some finds out at once."""
-        is_over = self._closing or self.is_last or self._outcomes.astray or self.failures.spoiled
+        is_over = self._closing or self.is_last or self._outcomes.diverged or self.failures.spoiled
         return self.is_called_together and self._comm.size > 1 and not (is_over or self.applying)
 
     def checkpoint(
@@ -326,7 +326,7 @@ class Commands:
     ) -> bytes:
         if self.applying:
             raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
-        if why := self._outcomes.astray or self.failures.spoiled:
+        if why := self._outcomes.diverged or self.failures.spoiled:
             raise UsageError(why)
         ledger = self.ledger
         if self._sealer.is_taken_over():
@@ -370,7 +370,7 @@ class Commands:
 
     def close(self) -> None:
         """Repeat what an earlier `close` applied here, and apply what the last `apply` has not. Collective."""
-        if self._outcomes.astray:
+        if self._outcomes.diverged:
             return
         self._closing = True
         self._sealer.share_takeover()
@@ -414,7 +414,7 @@ class Commands:
         """Collective, at the first boundary. A solver that gives no time is taken to have given none then."""
         indices, self._old_timed = self._old_timed, []
         if is_so_anywhere(self._uncounted, not self.timeline.untimed_call):
-            self._outcomes.go_astray(
+            self._outcomes.diverge(
                 f"the action of command {indices[0]} can't be repeated exactly: an earlier release ran it in apply if "
                 "that was given the time, and otherwise in publish, and its log doesn't say which. Start from a "
                 "checkpoint after that action. Or, if apply had no time then, give it none. If it had, say so with "
@@ -457,7 +457,7 @@ class Commands:
     @property
     def _unseen_step(self) -> int:
         """The first that no client can have seen. They see this one while the run stands or ends."""
-        return self.timeline.step + (self._draining or self.pauses.standing)
+        return self.timeline.step + (self._draining or self.pauses.paused)
 
     def _is_past(self, held_until: float) -> bool:
         return self._unseen_step > max(held_until, self._repeated_at, self._repeats.acted_step)
@@ -531,7 +531,7 @@ class Commands:
     def _runs_solver(self, command: Command) -> bool:
         """Whether it runs a handler or a reaction now."""
         if command.key:
-            return not command.stock or self._reactions.follow(command.effects)
+            return not command.builtin or self._reactions.follow(command.effects)
         return command.name == GROUP and any(map(self._runs_solver, command.of_objects))
 
     def _commands_until(self, last: int) -> Iterator[Command]:
@@ -581,7 +581,7 @@ class Commands:
         if coming and not coming.key and coming.name == FOLLOW:
             coming = coming.parts[0]
         may_share = not self._owing and self._kinds.isdisjoint(PAUSING)
-        is_set = may_share and coming is not None and coming.stock and "field" not in coming.args
+        is_set = may_share and coming is not None and coming.builtin and "field" not in coming.args
         was_applying, self.applying = self.applying, True
         self._acting = self._owing
         try:
@@ -624,7 +624,7 @@ class Commands:
         elif saved and saved.status in FINAL and self._repeats.binds(saved):
             result = self._refuse_again(index, command, saved, self._rules_of(index, command))
         elif not command.key and command.name not in KINDS:
-            self._outcomes.go_astray(f"the command log {unknown_kind(command.kinds)}")
+            self._outcomes.diverge(f"the command log {unknown_kind(command.kinds)}")
         elif not command.key and command.name == SCHEDULE:
             result = self._schedule(index, command, saved)
         elif not command.key and command.name == FOLLOW:
@@ -633,7 +633,7 @@ class Commands:
             result = self._pause(command, saved)
         elif not command.key and command.name == CANCEL:
             result = self._cancel(command.args["index"], self._repeats.binds(saved))
-        elif not command.key and command.name in ORDER_KINDS:
+        elif not command.key and command.name in MONITOR_KINDS:
             result = self._order(index, command, saved)
         elif not command.key and "alarm" in command.args and (ending := self._fire(index, command)):
             result = ending
@@ -650,7 +650,7 @@ class Commands:
         receipt.cost_s = cost_s
         self._outcomes.note(receipt, saved)
         if command.key or command.name == GROUP:
-            self._timings.note(command, receipt, self.pauses.standing)
+            self._timings.note(command, receipt, self.pauses.paused)
         if index in self._repeats.skipping and index <= self._repeats.last_saved:
             self._outcomes.note_revision(receipt)
         if not command.key:
@@ -673,7 +673,7 @@ class Commands:
         return result
 
     def _refuse_again(self, index: int, command: Command, saved: Outcome, rules: int) -> Result:
-        if saved.cause in (Cause.HANDLER, Cause.BINDING) and command.stock and rules >= STAGED_FORMAT:
+        if saved.cause in (Cause.HANDLER, Cause.BINDING) and command.builtin and rules >= STAGED_FORMAT:
             self._applier.stage_again(command, self.payloads.take(index, command.uploads), rules)
         if saved.status == "deleted" and rules < VETTED_FORMAT and command.key and not command.checked:
             self._reactions.ignores_stop = self._repeats.was_outlived(saved)
@@ -880,5 +880,5 @@ class Commands:
             self._outcomes.disagree(saved, f"is due at step {self.timeline.step}")
         self._acting = index if schedule.format else 0  # Earlier formats gave it the index of the last entry.
         receipt = self._outcomes.note_action(index, self._run(action, (), saved, rules), saved)
-        self._timings.note(action, receipt, self.pauses.standing)
+        self._timings.note(action, receipt, self.pauses.paused)
         self._acting = 0

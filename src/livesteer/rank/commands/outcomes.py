@@ -1,6 +1,6 @@
 """Notes what became of each command, and holds that against what earlier attempts have saved in the log.
 
-A command that is repeated must end as the log says. If it doesn't, the attempt has gone *astray*: it raises, and
+A command that is repeated must end as the log says. If it doesn't, the attempt has diverged: it raises, and
 nothing of it is shown or saved from then on. Only an outcome that `revise` names is replaced in the log.
 """
 
@@ -46,7 +46,7 @@ class Outcomes:
         timeline: Timeline,
         skipped: set[int],
     ) -> None:
-        self.astray = ""  # This says why the attempt is not the run's, if it isn't.
+        self.diverged = ""  # This says why the attempt is not the run's, if it isn't.
         self.repeated: list[tuple[Receipt, Outcome]] = []  # This batch's repeats stand beside what the log has saved.
         self.to_retime: list[tuple[Receipt, float]] = []  # These ended as saved, but perhaps not at this model time.
         self.actions_s = 0.0  # This rank has worked so long on actions, in all.
@@ -124,16 +124,16 @@ class Outcomes:
                 if receipt.step == self._timeline.step and times_differ(time[0], saved_time):
                     self.note_revision(replace(receipt, time=self._timeline.time))
 
-    def go_astray(self, why: str) -> NoReturn:
+    def diverge(self, why: str) -> NoReturn:
         self._fates.unwritten.clear()
-        self.astray = why
+        self.diverged = why
         raise UsageError(why)
 
     def disagree(self, saved: Outcome, now: str) -> NoReturn:
         index = saved.index
         reason = f" ({saved.error})" * (saved.status == "failed")
         skips = ", but the skips that it has come to stay" * bool(self._repeats.skipping & self._skipped)
-        self.go_astray(
+        self.diverge(
             f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. "
             f"No new outcome has been saved{skips}. Mend the cause and start again. Or leave it out for good with "
             f"skip=[{index}], or accept the change "

@@ -22,7 +22,7 @@ _POLL_S, _POLLS = 2e-4, 2000  # After so many looks, each later than the last, a
 
 class Pauses:
     def __init__(self, comm: Communicator, allowed: bool, attempt: int) -> None:
-        self.standing = False
+        self.paused = False
         self.next_stop = math.inf  # the step that an `advance` is bound for
         self._comm = comm
         self._allowed = allowed
@@ -33,19 +33,19 @@ class Pauses:
     @property
     def pending(self) -> bool:
         """Whether the run may stand at the next boundary."""
-        return self.standing or self.next_stop < math.inf
+        return self.paused or self.next_stop < math.inf
 
     def objection(self, command: Command, is_ending: bool) -> str:
         if not self._allowed:
             return "this attempt was started without --allow-pause"
         if command.args.get("attempt", self._attempt) != self._attempt:
             return "it was sent to an earlier attempt, and a resume doesn't wait; pause the run again"
-        if command.name == ADVANCE and not self.standing:
+        if command.name == ADVANCE and not self.paused:
             return "the run is not paused; pause it first"
         return "the run ends at this step" if is_ending and command.name == PAUSE else ""
 
     def obey(self, command: Command, step: int) -> None:
-        self.standing = command.name == PAUSE
+        self.paused = command.name == PAUSE
         self.next_stop = step + command.args.get("steps", math.inf)
         self._at_most_s = command.args.get("at_most_s", self._at_most_s)
         self._until = None
@@ -55,7 +55,7 @@ class Pauses:
         if self._allowed:
             _native.watch_sigterm()
         if is_ending or step >= self.next_stop:
-            self.standing = not is_ending
+            self.paused = not is_ending
             self.next_stop = math.inf
 
     def vote(self) -> float:

@@ -94,7 +94,7 @@ class Plans:
         if result.fate == "failed":
             parts = () if result.undone else parts[: (result.part or 1) - (result.cause is not Cause.REACTION)]
         for part in parts if result.fate in RAN else ():
-            if part.stock:
+            if part.builtin:
                 self._end_those_of(part)
 
     def read_time(self, own: Times, meets_anyway: bool) -> float | None:

@@ -60,14 +60,14 @@ class Pace(NamedTuple):
 
 
 def sets_parameters(action: Command) -> bool:
-    return action.stock and "field" not in action.args if action.key else all(map(sets_parameters, action.parts))
+    return action.builtin and "field" not in action.args if action.key else all(map(sets_parameters, action.parts))
 
 
 def unpriced_handlers(schedule: Command) -> set[str]:
     """They go by name alone, since many objects may share one handler."""
     if schedule.parts[0].cost_us or schedule.format < _PRICED_FORMAT:
         return set()
-    return {it.name for it in schedule.of_objects if not it.stock}
+    return {it.name for it in schedule.of_objects if not it.builtin}
 
 
 class Schedules:

@@ -23,7 +23,7 @@ class Timings:
 
     def note(self, command: Command, receipt: Receipt, is_paused: bool) -> None:
         """A receipt will yet get the solver's work on its effects. In a pause it will lose its cost instead."""
-        if receipt.fate == "applied" and not command.stock:
+        if receipt.fate == "applied" and not command.builtin:
             for name, regions in (calls := list(self._calls(command))):
                 self._last[name] = regions, copy(receipt) if is_paused else receipt, len(calls)
 
@@ -39,6 +39,6 @@ class Timings:
 
     def _calls(self, command: Command) -> Iterator[tuple[tuple[str, str], list[Any]]]:
         for it in command.of_objects:
-            if not it.stock and (target := self._targets.get(it.key)) is not None:
+            if not it.builtin and (target := self._targets.get(it.key)) is not None:
                 declared = getattr(target.spec.commands.get(it.name), "params", {})
                 yield (it.key, it.name), [it.args.get(at) for at, param in declared.items() if param.type == "region"]

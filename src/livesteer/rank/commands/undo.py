@@ -1,12 +1,12 @@
 """Takes back what a failed command has written to fields and parameters, so that all ranks stay alike.
 
-While a command runs that may fail, each rank keeps the `Originals` of what it changes: the very cells of a stock write,
-and the rows that a handler names to `edit`. To the solver, putting them back is like further stock writes. The solver's
-own variables are out of sight, and stay as its handler has left them.
+While a command runs that may fail, each rank keeps the `Originals` of what it changes: the very cells of a built-in
+write, and the rows that a handler names to `edit`. To the solver, putting them back is like further built-in writes.
+The solver's own variables are out of sight, and stay as its handler has left them.
 
-The stock commands that a group begins with are taken back too, if one of them fails or the solver's own that follows.
-That is right only if nothing has been built on them, so no reaction may have run, and the rows and parameters that they
-wrote must be as they left them.
+The built-in commands that a group begins with are taken back too, if one of them fails or the solver's own that
+follows. That is right only if nothing has been built on them, so no reaction may have run, and the rows and parameters
+that they wrote must be as they left them.
 """
 
 from __future__ import annotations

@@ -1,7 +1,7 @@
 """The ranks decide each command's fate together, so that any one of them, or a checkpoint, can tell it.
 
-Most are decided as they run (applier.py). The rest are stock writes that needed no vote. They stay *open* until their
-batch ends, and share one reduction there. So no fate is open while the solver has control.
+Most are decided as they run (applier.py). The rest are built-in writes that needed no vote. They stay *open* until
+their batch ends, and share one reduction there. So no fate is open while the solver has control.
 """
 
 from __future__ import annotations

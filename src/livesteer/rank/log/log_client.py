@@ -23,7 +23,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.model.lineage import Lineage
-from livesteer.model.orders import for_the_log
+from livesteer.model.monitors import for_the_log
 from livesteer.rank.log.run_folder import COPIED_BYTES_PER_S
 from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
 from livesteer.wire import blobs, codec, link, secure, tree

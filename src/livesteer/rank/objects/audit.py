@@ -20,7 +20,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.views import formats
 
 _PERIOD_S = 0.5
-_PERIODS_MAX = 4  # Beginning an audit is dear with cold caches, so a long lap takes several at once.
+_PERIODS_MAX = 4  # Beginning an audit is expensive with cold caches, so a long lap takes several at once.
 _AUDITS_A_LAP = 3  # At the least, for that to be done.
 _VALUES_A_PERIOD = 1 << 16
 _ALL_CELLS = 1 << 62

@@ -6,7 +6,7 @@ from livesteer._native import without_traps
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.errors import UsageError
 from livesteer.model.kinds import TRAITS
-from livesteer.model.orders import Orders
+from livesteer.model.monitors import Monitors
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import quietly
 from livesteer.rank.collectives.comm import Communicator
@@ -35,7 +35,7 @@ class Objects:
         self._compared: dict[str, tuple[str, bytes]] = {}  # each one's kind and declaration, by name
         self._deleted: dict[str, bytes] = {}  # of those, since they were compared
         self._shown: dict[str, ObjectSpec] = {}  # declarations that were listed before they had been compared
-        self._orders = 0, b""
+        self._monitors = 0, b""
         self._audits = True
         self.audited: list[str] = []  # The names of the unstructured meshes at the last comparison.
         self._judged: set[str] = set()  # Those that have had a verdict.
@@ -70,8 +70,8 @@ class Objects:
         """Whether any rank had the object at the last comparison, and it has not been deleted since."""
         return name in self._compared
 
-    def list_orders(self, orders: Orders) -> None:
-        self._orders = orders.revision, codec.encode(orders)
+    def list_orders(self, orders: Monitors) -> None:
+        self._monitors = orders.revision, codec.encode(orders)
         self.unshown = True
 
     def check(self) -> None:
@@ -132,5 +132,7 @@ class Objects:
         self._shown = {name: it.spec for name, it in self.own.items() if not it.compared}
         listed = {name: spec for name, (_, spec) in self._compared.items()}
         listed |= {name: codec.encode(spec) for name, spec in self._shown.items()}
-        catalogue = Catalogue(self._revision, tuple(listed.values()), tuple(self._deleted.values()), step, self._orders)
+        catalogue = Catalogue(
+            self._revision, tuple(listed.values()), tuple(self._deleted.values()), step, self._monitors
+        )
         self.unshown = node is not None and not node.show(catalogue)

@@ -79,7 +79,7 @@ class Parameters(Steerable):
 
     def refuse_sets(self) -> None:
         """Clients can then only look at the values."""
-        self._redeclare(commands={name: it for name, it in self.spec.commands.items() if not it.stock})
+        self._redeclare(commands={name: it for name, it in self.spec.commands.items() if not it.builtin})
 
     def restore(self, saved: dict[str, Any]) -> None:
         """Take values from a checkpoint or another rank. Numbers stay just as they were there."""
@@ -206,8 +206,8 @@ class Parameters(Steerable):
             return declared | {name: replace(declared[name], type="float")}
 
         commands, self._declared = self.spec.commands, widened(self._declared)
-        if (stock := commands["set"]).stock:
-            commands = commands | {"set": replace(stock, params=widened(stock.params))}
+        if (builtin := commands["set"]).builtin:
+            commands = commands | {"set": replace(builtin, params=widened(builtin.params))}
         self._redeclare(params=widened(self.spec.params), commands=commands)
 
     def _held(self, name: str, value: Any) -> Any:

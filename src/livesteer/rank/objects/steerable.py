@@ -10,7 +10,7 @@ from typing import Any, ClassVar, NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.commands import stock_commands
+from livesteer.commands import builtin_commands
 from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Part
@@ -18,7 +18,7 @@ from livesteer.model.region import brief
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.objects.declare import check_importable, declaring
-from livesteer.views import describe, stock_views
+from livesteer.views import builtin_views, describe
 
 _COST_S_MAX = 86_400
 
@@ -62,11 +62,13 @@ class Steerable:
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         self._rank = rank
         self._publisher = publisher
-        stock = stock_commands(spec)
-        commands = {name: it[0] for name, it in stock.items()}
-        self.spec = as_decoded(replace(spec, views=stock_views(spec.kind), commands=commands))
+        builtin = builtin_commands(spec)
+        commands = {name: it[0] for name, it in builtin.items()}
+        self.spec = as_decoded(replace(spec, views=builtin_views(spec.kind), commands=commands))
         self.key = spec.key
-        self.handlers = {name: Handler(self._handling(np.errstate(all="ignore")(it[1]))) for name, it in stock.items()}
+        self.handlers = {
+            name: Handler(self._handling(np.errstate(all="ignore")(it[1]))) for name, it in builtin.items()
+        }
         self.compared = False  # with the other ranks' declarations, since it last changed
 
     def command(
@@ -121,7 +123,7 @@ class Steerable:
         return self.part()
 
     def write(self, commit: Callable[[], object]) -> None:
-        """Carry out a stock write that has been staged."""
+        """Carry out a built-in write that has been staged."""
         with np.errstate(all="ignore"):
             self._handling(lambda _: commit())(self)
 

@@ -49,7 +49,7 @@ class Publisher:
         self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
         self._revision = 0
         self.may_name_lent = False  # if not, no frame names a lent array, and `writing` has nothing to do
-        self.fleeting = False  # the last frame names some array in place
+        self.in_place = False  # the last frame names some array in place
         self.binding_s = 0.0  # that the solver has spent on telling objects of its tables and arrays
         self.fetching_s = 0.0  # that its functions have taken to give their arrays
         self.lending_s = 0.0  # and on borrowing, releasing and announcing writes, apart from copies and checks
@@ -235,12 +235,12 @@ class Publisher:
                 self.may_name_lent = True
                 writer.begin(serial)
                 self.bindings.withheld = False
-                self.fleeting = fleeting = self._update(serial, objects, lasting)
+                self.in_place = in_place = self._update(serial, objects, lasting)
                 if self.bindings.withheld:
                     writer.sit_out(serial)
                     return False
                 head = _encode(self._head)
-                writer.publish(serial, step, time, index, fleeting, self._revision, head, lasting, ordinal)
+                writer.publish(serial, step, time, index, in_place, self._revision, head, lasting, ordinal)
         except BaseException as error:
             writer.sit_out(serial)
             if not isinstance(error, OSError):
@@ -256,7 +256,7 @@ class Publisher:
         if self._declared:
             objects = list(objects)
             self._store_catalogue(serial, objects)
-        fleeting, showings, now = False, self._showings, monotonic()
+        in_place, showings, now = False, self._showings, monotonic()
         for it in objects:
             if showing := showings.get(it.key):
                 if showing.stretches:
@@ -264,7 +264,7 @@ class Publisher:
                 showing.update(serial, lasting)
                 if showing.table is not self._contents.tables[it.key]:
                     self._contents.tables[it.key], self._changed = showing.table, True
-                fleeting |= showing.fleeting
+                in_place |= showing.in_place
             else:
                 self._head.shares[it.key].values = it.encoded or self._values(it)  # type: ignore[arg-type, attr-defined]
         if self._named.due_at <= now and self._named.suits(now, serial, self.sharers):
@@ -272,7 +272,7 @@ class Publisher:
         if self._changed:
             self._head.contents, self._changed = Raw(_encode(self._contents)), False
             self._revision += 1
-        return fleeting
+        return in_place
 
     def _lap_of(self, sweep: Callable[[Showing], Iterator[int]]) -> Callable[[], Iterator[int]]:
         showings = self._showings

@@ -65,7 +65,7 @@ class Showing:
 
     def __init__(self, owner: Fielded, pool: Pool, report: Callable[[str, str], None]) -> None:
         self.share, self.table = Share({}, {}, NOTHING), Block(0, 0, 0)
-        self.fleeting = False
+        self.in_place = False
         self.distrusted: set[str] = set()
         self.shown_table: Any = None
         self._owner, self._pool, self._report = owner, pool, report
@@ -104,7 +104,7 @@ class Showing:
             self._store_table(serial)
         if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
             owner.unchanged -= self._copies.keys()
-        self.fleeting = False
+        self.in_place = False
         for field, array in arrays.items():
             if field in self._copies:
                 if field in owner.unchanged and self._is_as_copied(field, array):
@@ -233,7 +233,7 @@ class Showing:
         if buffer.last < serial:
             buffer.last = serial
         if buffer.in_place:
-            self.fleeting = True
+            self.in_place = True
             sample = self._sample(field, array, buffer)
             if (times := self._named_in_place.get(field, 0)) < _PROBATION_FRAMES:
                 self._named_in_place[field] = times + 1

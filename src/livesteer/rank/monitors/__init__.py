@@ -1,0 +1,1 @@
+"""A rank's persistent work for records, alarms and tracks."""

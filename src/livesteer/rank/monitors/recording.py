@@ -1,0 +1,274 @@
+"""A rank's part in records and alarms: at each turn it answers those that are due, for its agent to pass on.
+
+Monitors that are always due together share a beat, so a thousand gauges cost a step a few lines of Python. With its
+answers, rank 0 gives the roll: which monitors were due, and when each beat was due before.
+
+A turn with no answers costs nearly as much as one with a few. So a step that the budget leaves out takes no turn if the
+next roll will soon show the gap. The budget leaves out only records, and never alarms.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+
+from livesteer.budget.laps import RECORDS, Laps
+from livesteer.budget.monitors import MonitorsPace
+from livesteer.model.beats import always_takes_turn, intervals_in
+from livesteer.model.entries import ALARM, RECORD
+from livesteer.model.monitors import Monitor, Monitors
+from livesteer.model.view import VIEW_ERRORS, Plan, load_view
+from livesteer.model.witnesses import parts_of
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.monitors.duties import Duty, Mark, PiecesOf
+from livesteer.rank.node import Node
+from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.objects.finer_levels import FinerLevels
+from livesteer.views import batch as batches
+from livesteer.views import unattended
+from livesteer.wire import codec, tree
+
+_WAKE_S, _WAKE_STEPS = 0.06, 12  # Waking the agent costs more than a turn does, so short steps share a wake.
+_ROLL = batches.pack(unattended.ROLL, "", unattended.ROLL_PATH, Plan({}))
+_LAP = "\n"  # No object's key begins so. A question about such a key has no answer, and shows when it is reached.
+
+
+class _Beat(Struct, array_like=True):
+    every: int
+    phase: int  # of `Monitors.published`
+    every_time: float
+    count: int = 0  # of its due steps so far
+    previous: int = 0
+    spacing: int = 0
+    first_time: float = 0.0
+    intervals: float = 0.0  # how many of `every_time` had passed at the last
+    is_off_beat: bool = False  # True if `previous` may not have been due, so that it is no guide to the spacing.
+
+    def is_told_at_once(self) -> bool:
+        """Whether its next due step takes a turn even if it is left out."""
+        return self.count < 2 or always_takes_turn(self.every, self.every_time)
+
+    def note(self, step: int, is_sure: bool = True) -> tuple[int, int, int]:
+        """Count a due step. Returns what the roll says of it."""
+        count, previous = self.count, self.previous
+        if count and not (self.spacing and (self.is_off_beat or not is_sure)):
+            self.spacing = min(self.spacing or step - previous, step - previous)
+        self.count, self.previous, self.is_off_beat = count + 1, step, not is_sure
+        return count, previous, self.spacing
+
+
+class _Members(Struct):
+    orders: list[Monitor] = []
+    objects: dict[str, bool] = {}  # whether each has nested levels
+    basis: list[tuple[str, bytes]] = []  # their query keys and finer levels, when the questions were made
+    questions: bytes = b""
+    indices: bytes = b""
+
+    def add(self, order: Monitor) -> None:
+        self.orders.append(order)
+        self.objects[order.object] = self.objects.get(order.object) or "nested" in order.args
+        self.indices += order.index.to_bytes(8, "little")
+
+
+class Recording(Duty):
+    name = "records"
+
+    def __init__(self, orders: Monitors, objects: Objects, comm: Communicator, laps: Laps, pace: MonitorsPace) -> None:
+        super().__init__(orders, objects, comm, laps)
+        self._pace = pace
+        self._beats: dict[str, _Beat] = {}
+        self._groups: list[tuple[_Beat, _Members, _Members]] = []  # each beat, with its alarms and its records
+        self._alarms = _Members()
+        self._timed: list[int] = []  # the records by time
+        self._plans: dict[int, tuple[str, Any]] = {}  # by order, each with its query key
+        self._finer = FinerLevels(comm)
+        self._is_afforded = True  # True if the next step's records are to be taken. The solver may be told beforehand.
+        self._is_short = False  # True if a due step has been left out since the last turn.
+        self._turn = 0
+        self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
+
+    def restore(self, saved: bytes) -> None:
+        """Call it before the first `follow`."""
+        self._beats = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
+
+    def follow(self) -> bool:
+        groups: dict[str, tuple[_Beat, _Members, _Members]] = {}
+        served = [it for it in self.orders.live.values() if it.kind in (RECORD, ALARM) and it.is_served]
+        for order in served:
+            every, every_time = order.args.get("every", 1), order.args.get("every_time", 0.0)
+            key = f"{every_time}@{order.born}" if every_time else f"{every}+{order.born % every}"
+            if key not in groups:
+                beat = self._beats.get(key) or _Beat(every, order.born % every, every_time)
+                groups[key] = beat, _Members(), _Members()
+            _, alarms, records = groups[key]
+            (alarms if order.kind == ALARM else records).add(order)
+        self._is_afforded |= not self._groups
+        self._beats, self._groups = {key: it[0] for key, it in groups.items()}, list(groups.values())
+        self._alarms = next((it for _, it, _ in self._groups if it.orders), _Members())
+        self._timed = [it.index for it in served if it.args.get("every_time")]
+        self._plans = {it.index: self._plans[it.index] for it in served if it.index in self._plans}
+        return bool(groups)
+
+    def looks(self) -> bool:
+        if self._alarms.orders:
+            return True
+        published = self.orders.published
+        return self._is_afforded and any([published % it.every == it.phase for it in self._beats.values()])
+
+    def laps_asking_about(self, names: list[str]) -> list[int]:
+        published = self.orders.published
+        due = [it for beat, _, it in self._groups if self._is_afforded and published % beat.every == beat.phase]
+        alarms = [it.index for it in self._alarms.orders if it.object in names]
+        return alarms + [RECORDS for it in due for name in names if name in it.objects]
+
+    def is_idle(self) -> bool:
+        published = self.orders.published
+        for beat in self._beats.values():
+            if published % beat.every == beat.phase and beat.is_told_at_once():
+                return False
+        return not self._is_wake_due(self._quiet_steps + 1)
+
+    def pass_over(self, step: int) -> None:
+        published, was_due = self.orders.published, False
+        for beat in self._beats.values():
+            if published % beat.every == beat.phase and step > beat.previous:
+                beat.note(step)
+                was_due = self._is_short = True
+        self._end_step(was_due, False)
+
+    def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
+        (step, time, _, _), published = mark, self.orders.published
+        if self._timed:  # Ranks' clocks may differ in their last bits.
+            self.comm.minimum(times := np.array([time if math.isfinite(time) else -math.inf], np.float64))
+            time = float(times[0])
+            self.laps.end(self._timed[0])
+        roll: list[Any] = []
+        for_alarms = for_records = b""
+        takes_turn = was_due = False
+        for beat, alarms, records in self._groups:
+            if published % beat.every != beat.phase or (beat.count and step <= beat.previous):
+                continue
+            if beat.every_time and not _time_has_come(beat, time):
+                continue
+            was_due |= bool(records.orders)
+            if pieces_of and alarms.orders:
+                for_alarms, takes_turn = self._ask(alarms, pieces_of), True
+                self.laps.end(_first_nested(alarms).index)
+            if pieces_of and records.orders and self._is_afforded:
+                for_records, takes_turn = for_records + self._ask(records, pieces_of), True
+                self.laps.end(RECORDS)
+            takes_turn = takes_turn or beat.is_told_at_once()
+            due = beat.note(step)
+            roll += [(*due, it.indices) for it in (alarms, records) if it.orders]
+        if takes_turn:
+            if node:
+                self._answer(node, mark, for_alarms + for_records, roll, pieces_of)
+                self.laps.end(self._alarms.orders[0].index if for_alarms and not for_records else RECORDS)
+            self._turn += 1
+        if roll:
+            self._is_short = not pieces_of or (was_due and not self._is_afforded)
+        self._end_step(was_due, self._is_afforded)
+        if not self._is_wake_due(self._quiet_steps):
+            return False
+        self._told, self._quiet_steps = self._turn, 0
+        return True
+
+    def firm_costs(self) -> dict[int, float]:
+        return {it: self.laps.firm_s[it] for it in (*[it.index for it in self._alarms.orders], *self._timed)}
+
+    def miss(self, step: int, is_sure: bool) -> None:
+        """Count the step of the checkpoint, which came before its turn. It is a gap, unless the gateways hold it.
+
+        If the solver may not have meant to publish it, every beat may have slipped there, so each has the gap.
+        """
+        for beat in self._beats.values():
+            is_due = self.orders.published % beat.every == beat.phase or not is_sure
+            if is_due and not beat.every_time and not (beat.count and step <= beat.previous):
+                beat.note(step, is_sure)
+
+    def lacks_only(self, step: int) -> bool:
+        """Whether the counts show that the solver has published every step since a record began, except this one."""
+        published = self.orders.published
+        return any(
+            step - order.step == published - order.born
+            and (not beat.count or step - beat.previous == (published - 1 - beat.phase) % beat.every + 1)
+            for beat, _, records in self._groups
+            for order in records.orders
+            if beat.every > 1
+        )
+
+    def save(self, step: int, together: bool) -> bytes:
+        return codec.encode(self._beats) if self._beats else b""
+
+    def _end_step(self, was_due: bool, is_taken: bool) -> None:
+        if was_due:
+            self._pace.note_due_step(is_taken)
+        self._is_afforded = self._pace.affords
+        self._quiet_steps += 1
+
+    def _is_wake_due(self, quiet_steps: int) -> bool:
+        return self._turn != self._told and (quiet_steps * self.step_s >= _WAKE_S or quiet_steps >= _WAKE_STEPS)
+
+    def _answer(self, node: Node, mark: Mark, questions: bytes, roll: list[Any], pieces_of: PiecesOf | None) -> None:
+        def find(key: str) -> Any:
+            if key.startswith(_LAP):
+                return self.laps.end(int(key))
+            if key and pieces_of:
+                return pieces_of(key)
+            lacks = {"left_out": pieces_of is None, "records_left_out": not self._is_afforded}
+            return {"dues": roll, "is_short": self._is_short} | lacks
+
+        asked = [(tree.EVERY_GATEWAY, 0, self._turn, _ROLL * (self.comm.rank == 0) + questions)]
+        batches.answer_staged(node.board, node.outbox, asked, mark, find)
+
+    def _ask(self, members: _Members, pieces_of: PiecesOf) -> bytes:
+        basis = []
+        for name, is_nested in members.objects.items():
+            key = self.objects.query_key(name)
+            basis.append((key, self._finer.of(name, pieces_of(key)) if is_nested else b""))
+        if basis != members.basis:
+            by_object = dict(zip(members.objects, basis, strict=True))
+            members.questions = b"".join([self._questions(it, *by_object[it.object]) for it in members.orders])
+            members.basis = basis
+        return members.questions
+
+    def _questions(self, order: Monitor, key: str, covering: bytes) -> bytes:
+        parts = parts_of(order.index, order.args)
+        return b"".join([self._question(*it, key, covering) for it in parts]) + _lap_of(order)
+
+    def _question(self, index: int, args: dict[str, Any], key: str, covering: bytes) -> bytes:
+        """Empty if it can't be planned. The gateways find the same, and say why."""
+        if question := unattended.question_in(args, index, key):
+            return question
+        try:
+            if self._plans.get(index, ("", None))[0] != key:
+                self._plans[index] = key, unattended.plan_of(self.objects.by_query_key[key].spec, args)
+            spec, path, plan = self._plans[index][1]
+            plan = load_view(path).in_one_round(spec, plan, covering)
+            return batches.pack(unattended.number_of(index, key), key, path, plan)
+        except KeyboardInterrupt:
+            raise
+        except VIEW_ERRORS:
+            return b""
+
+
+def _lap_of(order: Monitor) -> bytes:
+    """Each alarm is timed, so that the one that is too expensive is the one that is stopped."""
+    return batches.pack(0, f"{_LAP}{order.index}", unattended.ROLL_PATH, Plan({})) if order.kind == ALARM else b""
+
+
+def _first_nested(members: _Members) -> Monitor:
+    """The oldest for which the ranks must meet, or else the oldest."""
+    return next(it for it in members.orders if "nested" in it.args or not any(members.objects.values()))
+
+
+def _time_has_come(beat: _Beat, time: float) -> bool:
+    if not math.isfinite(time):
+        return False
+    if not beat.count:
+        beat.first_time = time
+    before, beat.intervals = beat.intervals, intervals_in(time - beat.first_time, beat.every_time)
+    return not beat.count or beat.intervals != before

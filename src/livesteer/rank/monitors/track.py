@@ -1,0 +1,45 @@
+"""One track on one rank: the samples that this rank has had, folded over time."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from livesteer.model.errors import BadRequest
+from livesteer.model.monitors import Monitor
+from livesteer.model.view import blame
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.exchange import exchange
+from livesteer.tracks.snapshot import Account
+from livesteer.tracks.tiles import Tiles
+
+_HOME_TILES = 4  # So many in a row have one home.
+
+
+class Track:
+    def __init__(self, order: Monitor) -> None:
+        self.order = order
+        self.tiles = Tiles(order.args["how"], order.args["shape"])
+        self.account = Account(order.step, index=order.index)
+
+    def miss(self, why: str) -> None:
+        """Of a step that no rank folds."""
+        self.account.missed += 1
+        self.account.problem = why
+
+    def fail(self, error: Exception) -> None:
+        """Of one that this rank can't."""
+        self.account.failed += 1
+        self.account.problem = str(error) if isinstance(error, BadRequest) else blame("sampling raised", error)
+
+    def send_home(self, comm: Communicator, numbers: np.ndarray) -> None:
+        """Hand these tiles over. Each has one home, so what many ranks have held of it is merged there. Collective."""
+        homes = homes_of(numbers, comm.size)
+        numbers, homes = numbers[homes != comm.rank], homes[homes != comm.rank]
+        parcels = {home: b"".join(self.tiles.part(numbers[homes == home])) for home in set(homes.tolist())}
+        self.tiles.drop(numbers)
+        for part in exchange(comm, parcels):
+            self.tiles.merge(part)
+
+
+def homes_of(numbers: np.ndarray, ranks: int) -> np.ndarray:
+    return numbers // _HOME_TILES % ranks

@@ -1,1 +1,0 @@
-"""A rank's standing work for records, alarms and tracks."""

@@ -1,0 +1,97 @@
+"""Wakes each agent once in a step, since a message costs a node far more than what is in it.
+
+The agents' parent tells the gateways when to send their batches for the ranks, so those come at about the same moment.
+The first waits a little for the others that have lately sent any. What can wait until then rides along.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from livesteer.tree.children import Children
+from livesteer.tree.timetable import Timetable
+from livesteer.wire import tree
+from livesteer.wire.link import Link, frame
+
+_WAIT_STEPS = 0.05
+_WAIT_S_MAX = 0.02
+_LATELY_STEPS = 2
+_ALONG_BYTES_MAX = 256  # A step batcher may come after a quick node has voted, and a ballot carries only a few entries.
+_ALONG_BYTES_MAX_LONG = 1024  # It carries more where steps are long.
+
+
+class StepBatcher:
+    """`tell` is given what every gateway must hear, before any answers of that boundary."""
+
+    def __init__(self, children: Children, tell: Callable[[tree.Departures], None]) -> None:
+        self._children = children
+        self._tell = tell
+        self._loop = asyncio.get_running_loop()
+        self._timetable = Timetable()
+        self._heard_at: dict[int, float] = {}  # Each gateway was last heard from at this time.
+        self._awaited: set[int] = set()
+        self._expected_at = 0.0  # The gateways are next to send at this time.
+        self._gap_s = 0.0  # Departures are this far apart, if they are evenly spaced.
+        self._leaves_at = math.inf
+        self._timer: asyncio.Handle | None = None
+
+    def hear(self, answers: tree.Answers) -> None:
+        now = self._loop.time()
+        if answers.mark and (departures := self._timetable.hear(answers, answers.mark, now)):
+            self._expected_at = now + min(departures.waits_s, default=0.0)
+            self._gap_s = departures.gap_s
+            self._tell(departures)
+
+    def add(self, batch: tree.Batch) -> None:
+        children = self._children
+        now = self._loop.time()
+        if not children.current or batch.attempt != children.attempt:
+            return
+        data = frame(batch)
+        for child in children.current:
+            child.link.post_framed(data)
+        children.asked += len(children.current)
+        self._timetable.note_sent(batch)
+        if not self._awaited:
+            lately_s = _LATELY_STEPS * self._step_s
+            just_now_s = self._gap_s / 2 or 3 * self._wait_s  # A batch as new as that was for this same departure.
+            self._awaited = {gateway for gateway, at in self._heard_at.items() if just_now_s < now - at < lately_s}
+        self._heard_at[batch.gateway] = now
+        self._expected_at = max(self._expected_at, now + self._gap_s)
+        self._awaited.discard(batch.gateway)
+        self._leave_by(now + self._wait_s * bool(self._awaited))
+
+    def take_along(self, link: Link, message: tree.Message) -> None:
+        """Send it in time for the next boundary."""
+        bytes_max = _ALONG_BYTES_MAX_LONG if self._gap_s else _ALONG_BYTES_MAX
+        if self._loop.time() < self._expected_at and link.posted_bytes < bytes_max:
+            link.post(message)
+            self._leave_by(self._expected_at + 2 * self._wait_s)
+        else:
+            link.send(message)
+
+    def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+
+    @property
+    def _step_s(self) -> float:
+        return self._children.current[0].vitals.step_s if self._children.current else 0.0
+
+    @property
+    def _wait_s(self) -> float:
+        return min(_WAIT_STEPS * self._step_s, _WAIT_S_MAX)
+
+    def _leave_by(self, at: float) -> None:
+        if at < self._leaves_at:
+            self.close()
+            self._leaves_at = at
+            self._timer = self._loop.call_at(at, self._leave)
+
+    def _leave(self) -> None:
+        self._leaves_at = math.inf
+        self._awaited.clear()
+        for child in list(self._children.by_name.values()):
+            child.link.flush()

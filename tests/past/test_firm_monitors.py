@@ -1,0 +1,304 @@
+"""Alarms and tracks never leave a step out. All else yields first, and what still can't fit stops at a named step."""
+
+from __future__ import annotations
+
+from contextlib import contextmanager
+from dataclasses import replace
+from random import Random
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer import Incomplete
+from livesteer.gateway.queries import Queries
+from livesteer.model.entries import ALARM, Command
+from livesteer.model.monitors import Monitor
+from livesteer.rank.boundary.boundary import Boundary
+from livesteer.rank.monitors.stopping import too_expensive
+from livesteer.views import batch
+from tests.past import ponds
+from tests.past.ponds import Depth, Pond
+from tests.past.test_keeping import collect
+from tests.past.test_records import alarms, do, read
+from tests.simulator import test_tracks as tracks
+from tests.simulator.cores import CoreWorld, Costs
+from tests.simulator.seams import watch
+from tests.simulator.test_budget import BUDGET
+from tests.simulator.traffic import Stream, Team, measure, probe
+from tests.support import unmet
+
+STEP_S = 0.05
+
+
+class ExpensiveDepth(Depth):
+    params = {"name": livesteer.Param("")}  # noqa: RUF012
+
+    def evaluate(self, pieces, args):
+        ExpensivePond.spend(args["name"])
+        return super().evaluate(pieces, args)
+
+
+class ExpensivePond(Pond):
+    """`world.expensive` has the share of a step that fetching the sea takes, and that each monitor's view does."""
+
+    @classmethod
+    def spend(cls, name):
+        cls.world.scheduler.running.compute(STEP_S * cls.world.expensive.get(name, 0.0))
+
+    def declare(self):
+        super().declare()
+        self.pond.view("expensive", f"{__name__}:ExpensiveDepth")
+        flow = self.steering.mesh("flow", domain=(0, 0, 2, 1), cells=(2, 1), fields={"u": "m/s", "v": "m/s"})
+        flow.set_layout(0, (self.rank, 0), (self.rank + 1, 1))
+        for field in "uv":
+            flow[field] = lambda field=field: self.spend(field) or np.zeros((1, 1))
+
+    def _fetch(self):
+        self.spend("sea")
+        return super()._fetch()
+
+
+@contextmanager
+def day(lane="boundary", reduces=True, unevenness=0.0, **costs):
+    world = ExpensivePond.world = CoreWorld(
+        Costs(step_s=STEP_S, view_s=1e-5, **costs), lane, True, nodes=2, ranks_per_core=1
+    )
+    steps = {"step_s": STEP_S, "reduces": reduces, "unevenness": unevenness}
+    world.shape, world.expensive = replace(world.shape, toy=ExpensivePond, checkpoint_every=40, **steps), {}
+    with world:
+        world.boot()
+        world.run(2)
+        yield world, world.user("ada").ready()
+
+
+def order(user, kind, name, **more):
+    return do(user, kind, name, "pond", "expensive", {"name": name}, **more)
+
+
+def problems(user):
+    return str(user.call(lambda run: run.status()).problems)
+
+
+def test_records_and_floods_of_requests_yield_to_an_alarm_and_a_track_that_fit():
+    with day(query_s=1e-3) as (world, user):
+        order(user, "record", "quay")
+        order(user, "alarm", "high", above=1)
+        user.call(lambda run: tracks.define(run, ["peak", "wet"]))
+        world.expensive |= {"quay": 0.1, "high": 0.02, "sea": 0.02}
+        team = Team(world, "team", 4)
+        streams = Stream(team, probe, 30), Stream(team, lambda run, _: run["pond"].set(gate=1.0), 10)
+        world.run(15)
+        assert measure(world, 30).added < BUDGET and all([it.served for it in streams])
+        assert read(user).gaps and not alarms(user)[0].steps_missed
+        tracks.check(tracks.read(user, "wet", timeout=60))
+
+
+def test_fresh_frames_yield_to_an_alarm():
+    with day("") as (world, user):
+        order(user, "alarm", "high", above=1)
+        Stream(Team(world, "team", 1), probe, 1)
+        world.expensive |= {"high": 0.035, "sea": 0.02}
+        world.run(40)
+        assert measure(world, 30).added < BUDGET and not alarms(user)[0].steps_missed
+
+
+def test_a_track_that_proves_too_expensive_is_whole_up_to_a_named_step_and_costs_no_other_order_one():
+    with day() as (world, user):
+        user.call(lambda run: tracks.define(run, ["wet"]))
+        order(user, "record", "quay")
+        order(user, "alarm", "high", above=1)
+        world.expensive |= {"quay": 0.01, "high": 0.01, "sea": 0.2}
+        world.run(8)
+        assert measure(world, 5).added < BUDGET
+        [stopped] = [it.stopped_step for it in user.call(lambda run: run.orders()) if it.problem]
+        assert f"the track 'wet': it was stopped at step {stopped}" in problems(user)
+        assert not (read(user).gaps or alarms(user)[0].steps_missed)
+        ponds.end(world)
+        collect(world, user)
+        ponds.leave_only_gateways(world)
+        with pytest.raises(Incomplete, match=f"stopped at step {stopped}"):
+            tracks.read(user, "wet")
+        reply = tracks.read(user, "wet", allow_partial=True)
+        tracks.check(reply, range(stopped, world.job.step + 1))
+        assert reply.step == stopped - 1 and not reply.forgotten
+
+
+@pytest.mark.parametrize("is_before", [False, True])
+def test_only_a_resume_from_before_a_stop_undoes_it(is_before):
+    with day() as (world, user):
+        user.call(lambda run: tracks.define(run, ["wet"]))
+        order(user, "alarm", "high", above=1)
+        world.run(3)
+        before = world.job.checkpoints[-1]
+        world.expensive |= {"high": 0.2, "sea": 0.2}
+        world.run(10)
+        stopped = alarms(user)[0].stopped_step
+        ponds.end(world)
+        world.expensive.clear()
+        user = ponds.resume(world, before if is_before else world.job.checkpoints[-1])
+        ponds.reach(world, world.jobs[0].step + 5)
+        forgotten = do(user, "forget", "wet").step
+        ponds.end(world)
+        tracks.check(tracks.read(user, "wet", allow_partial=True), () if is_before else range(stopped, forgotten))
+        [alarm] = alarms(user)
+        expected = (None, 0) if is_before else (stopped, world.job.step + 1 - stopped)
+        assert (alarm.stopped_step, alarm.steps_missed) == expected
+
+
+@pytest.mark.parametrize("expensive", ["first", "second"])
+def test_only_the_alarm_that_is_too_expensive_is_stopped_and_it_says_so(expensive):
+    with day() as (world, user):
+        user.call(lambda run: tracks.define(run, ["peak"]))
+        for name in ("first", "second"):
+            order(user, "alarm", name, above=1)
+        world.expensive[expensive] = 0.1
+        world.run(10)
+        ponds.pour(user, inflow=1)
+        world.run(2)
+        cheap, stopped = sorted(alarms(user), key=lambda it: it.name == expensive)
+        assert cheap.fired and not (cheap.steps_missed or stopped.fired) and stopped.steps_missed
+        assert f"stopped at step {stopped.stopped_step}" in stopped.problem and stopped.problem in problems(user)
+        assert read(user, expensive).gaps[0][0] == stopped.stopped_step
+        tracks.check(tracks.read(user, "peak"))
+        do(user, "forget", expensive)
+        assert "stopped" not in problems(user)
+
+
+@pytest.mark.parametrize("expensive", ["u", "v"])
+def test_of_two_tracks_that_are_sampled_together_only_the_one_with_an_expensive_field_is_stopped(expensive):
+    with day() as (world, user):
+        for field in "uv":
+            do(user, "track", "flow", f"peak {field}", field, shape=(2, 2))
+        world.expensive[expensive] = 0.3
+        world.run(12)
+        assert [it.name for it in user.call(lambda run: run.orders()) if it.problem] == [f"peak {expensive}"]
+
+
+def test_two_slow_trials_do_not_refuse_an_order_that_fits():
+    def price(*_):
+        world._answer_costs_s.update(dict.fromkeys(world._answer_costs_s, 3e-3 if len(trials) <= 2 else 1e-5))
+
+    trials = []
+    counting = watch(Queries, "submit", before=lambda *_: trials.append(1))
+    with day() as (world, user), watch(batch, "split", before=price), counting:
+        order(user, "record", "quay")
+        assert len(trials) == 3
+
+
+@pytest.mark.parametrize("steps_apart", [1, 12])
+def test_a_rank_that_freezes_again_and_again_inside_an_alarms_view_costs_it_no_action(monkeypatch, steps_apart):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1, then=[("pond", "set", {"inflow": 0.0})])
+        rank, frozen_at = world.job.ranks[0], [-steps_apart]
+
+        def freeze(name):
+            is_due = len(frozen_at) <= 8 and rank.step >= frozen_at[-1] + steps_apart
+            if is_due and name == "high" and world.scheduler.running is rank.process:
+                frozen_at.append(rank.step)
+                rank.process.sleep(2)
+
+        monkeypatch.setattr(ExpensivePond, "spend", staticmethod(freeze))
+        world.run(30)
+        ponds.pour(user, inflow=1)
+        world.run(3)
+        (alarm,) = alarms(user)
+        assert len(frozen_at) == 9 and alarm.fired and not alarm.steps_missed
+        assert user.call(lambda run: run["pond"].values()).value["inflow"] == 0
+
+
+def test_a_track_makes_way_for_a_later_alarm():
+    with day() as (world, user):
+        user.call(lambda run: tracks.define(run, ["peak"]))
+        order(user, "alarm", "high", above=1)
+        world.expensive |= {"high": 0.04, "sea": 0.04}
+        world.run(20)
+        assert "the track 'peak'" in problems(user) and not alarms(user)[0].steps_missed
+
+
+@pytest.mark.parametrize("steps", range(76, 100, 4))
+def test_forgetting_an_expensive_track_just_before_its_stop_does_not_stop_an_alarm_in_its_place(steps):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1)
+        user.call(lambda run: tracks.define(run, ["peak"]))
+        world.expensive |= {"high": 0.005, "sea": 0.2}
+        ponds.reach(world, world.job.step + steps - 16)
+        do(user, "forget", "peak")
+        world.run(3)
+        assert not alarms(user)[0].steps_missed
+
+
+@pytest.mark.parametrize("by_a_client", [False, True])
+def test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_orders(by_a_client):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1)
+        world.expensive["high"] = 0.024
+        world.run(2)
+        if by_a_client:
+            user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=10**6))
+        world.expensive["upkeep"] = 0.04
+        with watch(Boundary, "_announce", before=lambda *_: ExpensivePond.spend("upkeep")):
+            world.run(30)
+        assert bool(alarms(user)[0].stopped_step) != by_a_client
+
+
+@unmet("bug 1072: neither an acked schedule nor an alarm that fits its half gives way")
+def test_an_alarm_and_the_upkeep_that_a_client_causes_fit_the_budget_together():
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1)
+        world.expensive["high"] = 0.024
+        world.run(2)
+        user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=10**6))
+        world.expensive["upkeep"] = 0.04
+        with watch(Boundary, "_announce", before=lambda *_: ExpensivePond.spend("upkeep")):
+            world.run(20)
+            assert measure(world, 10).added < BUDGET
+
+
+def test_a_wait_that_only_moves_from_the_solvers_reduction_to_a_meeting_stops_nothing(monkeypatch):
+    def work(toy):
+        toy.process.sleep(STEP_S / 2 * ((toy.step + toy.rank) % 2))
+        Pond.between_steps(toy)
+
+    monkeypatch.setattr(ExpensivePond, "between_steps", work)  # It comes between `agree` and `apply`.
+    monkeypatch.setattr(ExpensivePond, "nested", True)
+    with day() as (world, user):
+        do(user, "alarm", "high", "sea", "max", {"field": "h"}, above=99)
+        order(user, "record", "quay", every_time=1.0)
+        world.run(30)
+        assert not (alarms(user)[0].steps_missed or read(user).gaps)
+
+
+def test_a_record_by_time_is_stopped_if_the_ranks_cannot_afford_to_meet():
+    with day(reduces=False, unevenness=0.5) as (world, user):
+        world.run(10)
+        order(user, "record", "quay", every_time=1.0)
+        world.run(20)
+        assert max(tracks.overheads(world, user)) < BUDGET
+        [stopped], [(first, last)] = user.call(lambda run: run.orders()), read(user).gaps[-1:]
+        assert first <= stopped.stopped_step < last
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_those_that_go_on_fit_and_none_is_stopped_that_would_have(seed):
+    random = Random(seed)
+    costs, fitting = [random.expovariate(1) ** 3 for _ in range(random.randint(1, 9))], random.random()
+    orders = [Monitor(it, Command("", ALARM, {})) for it in range(len(costs))]
+    saved = [costs[it.index] for it in too_expensive(orders, costs, fitting)]
+    assert -1e-9 < fitting * sum(costs) - sum(costs) + sum(saved) < min(saved)
+
+
+def test_a_stopped_alarm_is_still_called_stopped_once_it_is_forgotten_and_its_file_marks_the_gap(tmp_path):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=30)
+        world.expensive["high"] = 0.2
+        world.run(10)
+        [stopped], forgotten = alarms(user), do(user, "forget", "high")
+        world.run(3)
+        [listed] = user.call(lambda run: run.orders(forgotten=True))
+        read(user, "high").save(tmp_path / "high.csv")
+        marks = (tmp_path / "high.csv").read_text().split()[-2:]
+        assert (listed.stopped_step, marks) == (
+            stopped.stopped_step,
+            [f"{stopped.stopped_step},,", f"{forgotten.step - 1},,"],
+        )

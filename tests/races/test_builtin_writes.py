@@ -1,0 +1,106 @@
+"""A built-in write is staged, and one reduction decides both whether it may run and how it ends."""
+
+from __future__ import annotations
+
+import numpy as np
+import pytest
+
+from livesteer import Field
+from livesteer.model.entries import Cause
+from livesteer.rank.commands.applier import Applier
+from tests.races.support import steer
+from tests.races.test_schedules import done, run_to
+from tests.simulator.seams import watch
+from tests.simulator.toy import Toy
+
+
+class Flats(Toy):
+    """Each rank has one patch, and a point. `true` is the state, which `on_edit` fetches as from an accelerator."""
+
+    refusing = -1
+
+    def declare(self):
+        super().declare()
+        mud = self.steering.mesh("mud", domain=(0, 0, 8, 2), cells=(8, 2), fields={"depth": Field(high=50)})
+        mud.set_layout(0, (2 * self.rank, 0), (2 * self.rank + 2, 2))
+        posts = self.steering.points("posts", domain=(0, 0, 8, 2), fields={"height": Field(high=50)})
+        posts.set_rows([self.rank], [(2 * self.rank + 0.5, 0.5)])
+        self.host = {"depth": np.zeros((2, 2)), "height": np.zeros(1)}
+        self.true, self.edits, self.asked = None, 0, 0
+        mud["depth"], posts["height"] = self.depth, lambda: self.host["height"]
+        mud.on_edit = posts.on_edit = self.fetch
+
+    def depth(self):
+        self.asked += self.steering._commands.applying
+        return self.host["depth"]
+
+    def fetch(self, field, rows):
+        self.edits += 1
+        if self.rank == self.refusing:
+            raise RuntimeError("the device is busy")
+        if self.true is not None:
+            self.host[field] = np.full_like(self.host[field], self.true)
+
+
+def add(user, value, box, name="mud"):
+    return steer(user, name, "add", field="depth" if name == "mud" else "height", value=value, region=box)
+
+
+@pytest.mark.parametrize(
+    ("value", "box", "status"),
+    [(1, (0, 0, 3, 2), "applied"), (50, (0, 0, 3, 2), "partial"), (1, (0, 0, 0.1, 0.1), "missed")],
+)
+def test_a_write_takes_one_reduction_and_ranks_that_it_passes_by_read_nothing(boot, value, box, status):
+    world = boot(toy=Flats, like_mpi=True)
+    user, calls = world.user("ann").ready(), []
+    add(user, 1, (0, 0, 8, 2))  # The first write to a function is checked afterwards too.
+    first, last = world.job.ranks[0], world.job.ranks[-1]
+    asked = last.asked
+
+    def count(applier, *_):
+        calls.extend([first.comm.calls] * (applier is first.steering._commands._applier))
+
+    with watch(Applier, "run", before=count, after=count):
+        assert add(user, value, box).status == status
+    fates = first.steering._commands._fates
+    assert calls[1] - calls[0] == 1 and not fates._open
+    assert last.asked == asked and [it.edits for it in world.job.ranks] == [1 + (status != "missed")] * 2 + [1, 1]
+
+
+def test_no_rank_writes_if_on_edit_raises_on_one(boot, monkeypatch):
+    monkeypatch.setattr(Flats, "refusing", 1)
+    world = boot(toy=Flats)
+    ended = add(world.user("ann").ready(), 1, (0, 0, 8, 2))
+    assert (ended.status, ended.cause, ended.ranks) == ("rejected", Cause.HANDLER, (1,))
+    assert not any(it.host["depth"].any() for it in world.job.ranks)
+
+
+@pytest.mark.parametrize("kind", ["number", "points", "scatter", "action"])
+def test_a_replay_calls_on_edit_as_often_as_the_run(boot, monkeypatch, kind):
+    monkeypatch.setattr(Flats, "refusing", 1)
+    world = boot(toy=Flats)
+    user, box = world.user("ann").ready(), (0, 0, 6, 2)
+    if kind == "action":
+        step = world.job.step + 200
+        done(user, lambda run: run.schedule("mud", "add", {"field": "depth", "value": 1, "region": box}, at_step=step))
+    else:
+        if kind == "scatter":
+            ended = steer(user, "mud", "scatter", field="depth", values=np.ones((2, 6)), region=box)
+        else:
+            ended = add(user, 1, box, "posts" if kind == "points" else "mud")
+        assert ended.status == "rejected"
+        step = ended.step
+    run_to(world, step + 10)
+    monkeypatch.setattr(Flats, "refusing", -1)  # It stays rejected all the same.
+    replayed = world.replay(step + 1).ranks
+    assert replayed[0].edits and not any(it.host[field].any() for it in replayed for field in it.host)
+    assert [it.edits for it in replayed] == [it.edits for it in world.job.ranks[: len(replayed)]]
+
+
+@pytest.mark.parametrize(("name", "field"), [("mud", "depth"), ("posts", "height")])
+def test_a_sum_and_its_shortfall_are_of_the_values_that_on_edit_has_fetched(boot, name, field):
+    world = boot(toy=Flats)
+    for rank in world.job.ranks:
+        rank.true = 45
+    ended = add(world.user("ann").ready(), 10, (0, 0, 8, 2), name)
+    assert ended.status == "partial" and {it.host[field].min() for it in world.job.ranks} == {50}
