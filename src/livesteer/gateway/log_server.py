@@ -104,7 +104,7 @@ class LogServer:
                 script.firings[index] = codec.decode_command((await log.entries(index - 1, 1))[0].body)
             script.of_format_1 = await log.saved_in_format_1() if known else 0
         script.unsure, script.upgraded = log.unsure, log.upgraded
-        script.holds = log.holds
+        script.holds, script.retried_after = log.holds, log.retried_after
         script.old_closings, script.lineage = log.old_closings, log.lineage
         started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
         if not started and request.after > log.head:  # The first attempt asks only this, and logs nothing.

@@ -135,6 +135,15 @@ class Committed:
         return self._state.control.kept
 
     @property
+    def retried_after(self) -> int:
+        return self._state.control.retried_after
+
+    @property
+    def revised(self) -> list[tuple[int, str]]:
+        """The index and new status of each entry whose outcome a resume has changed."""
+        return [(index, it.status) for index, it in self._state.revised.items()]
+
+    @property
     def reopened(self) -> int:
         return self._state.control.reopened
 

@@ -87,6 +87,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     parted: tuple[int, int] | None = None  # Format 5 kept one such pair, for all the skips of a branch.
     revoked: frozenset[str] = frozenset()  # the digests of tokens, which no copy of the run's folder can bring back
     of_gap: Lineage | None = None  # as the newest Gap left it, whose entries are from its checkpoint's epochs
+    retried_after: int = 0  # The lowest skip since format 6, after which a rejection may be tried anew.
 
     @property
     def lineage(self) -> Lineage:

@@ -110,7 +110,7 @@ async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[i
     past = await _read_past(history, None, skip)
     control = replace(_reopened(draft, control, past), retested=control.retested & control.skipped | retested)
     control = replace(control, undoing=_undoing(draft, past, None), skipping=_skipping(draft, past))
-    draft.control = replace(control, branch=run_id, sealed=False)
+    draft.control = replace(control, branch=run_id, sealed=False, retried_after=_retried_after(control, skip))
     draft.save_skips(draft.head)
 
 
@@ -251,9 +251,14 @@ def fork(
     if skipped != control.skipped and draft.state.with_orders:
         control = _reopened(draft, control, past)
     control = replace(control, retested=control.retested & control.skipped | retested)
+    control = replace(control, retried_after=_retried_after(control, skip))
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
     draft.save_skips(progress.index if progress else 0)
     draft.save(attempt, _fitted(news))
+
+
+def _retried_after(control: Control, skip: list[int]) -> int:
+    return min(filter(None, [control.retried_after, *set(skip) - control.skipped]), default=0)
 
 
 def _undoing(draft: Draft, past: Past, progress: Progress | None) -> dict[int, tuple[int, int]]:

@@ -112,6 +112,7 @@ class WholeLog:
         script.attempt, script.earlier, script.last_step = self._control.attempt, self._earlier, self._control.last_step
         script.of_format_1, script.unsure, script.upgraded = self._of_format_1, state.unsure, state.upgraded
         script.old_closings, script.lineage = state.last_closing, self._control.lineage
+        script.retried_after = self._control.retried_after
         script.last_actions = sorted(script.actions.keys() - self._earlier_actions)
         return script
 

@@ -294,6 +294,7 @@ class Script(Struct):
     skipping: list[int] = []  # those of `skipped` that are saved only once this attempt comes to them
     firings: dict[int, Command] = {}  # the entries of those `actions` that are alarms', by `rank.commands.firings`
     lineage: Lineage | None = None  # of the log, if there is one
+    retried_after: int = 0  # as `Control` has it
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:

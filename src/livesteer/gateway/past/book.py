@@ -50,7 +50,7 @@ class Book:
         self._repeated = 0  # The entries up to this one may have been applied only by an earlier attempt.
         self._placed = 0  # how many of `log.with_orders` have had their outcomes read
         self._read = 0
-        self._forks: tuple[int, ...] = ()
+        self._forks: tuple[object, ...] = ()
         self._lock = asyncio.Lock()
 
     def in_force(self, kind: str, seen: int = 0) -> list[Placed]:
@@ -94,7 +94,7 @@ class Book:
             for index in [it for it in unread if self.commands[it].name == GROUP]:
                 self.firings.setdefault(self.commands[index].args["order"], []).append(index)
             self._read += len(unread)
-            forks = log.attempt, *log.skipped  # Either may have changed an outcome.
+            forks = log.attempt, *log.skipped, *log.revised  # Each may have changed an outcome.
             placed = self._placed if forks == self._forks else 0
             saved = [it for it in log.with_orders[placed : self._read] if it <= log.saved]
             outcomes = await _fetch(log.outcomes, saved)

@@ -83,6 +83,7 @@ logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
 _PACE_SLACK = 1.25  # Steps may have become so much quicker since a gateway found room for a monitor.
 _TRIAL_WRITES_MAX = 32
+_NO_ROOM = "other tracks, records and alarms have left the budget no room for it"  # Logs hold these very words.
 
 
 class Commands:
@@ -621,7 +622,7 @@ class Commands:
             self._skipped.add(index)
             result = Result("skipped", True)
             saved = None
-        elif saved and saved.status in FINAL and self._repeats.binds(saved):
+        elif saved and saved.status in FINAL and self._repeats.binds(saved) and not self._would_apply(command, saved):
             result = self._refuse_again(index, command, saved, self._rules_of(index, command))
         elif not command.key and command.name not in KINDS:
             self._outcomes.diverge(f"the command log {unknown_kind(command.kinds)}")
@@ -644,9 +645,12 @@ class Commands:
         receipt = Receipt(
             ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self.timeline.time, *astuple(result)
         )
-        if saved and saved.closing and saved.status in FINAL and not self._repeats.is_old_closing(saved):
-            receipt.step, receipt.time = saved.step or 0, saved.time  # It changes nothing, so it may be passed later.
         receipt.closing = saved.closing if saved else self._closing
+        if saved and saved.closing and saved.status in FINAL and not self._repeats.is_old_closing(saved):
+            if result.fate in FINAL:  # It changes nothing, so it may be passed later.
+                receipt.step, receipt.time = saved.step or 0, saved.time
+            else:
+                receipt.closing = self._closing
         receipt.cost_s = cost_s
         self._outcomes.note(receipt, saved)
         if command.key or command.name == GROUP:
@@ -657,6 +661,14 @@ class Commands:
             self._kinds.update(command.kinds & KINDS)
             self._run_actions(self.timeline.before if overdue else None)
         return None if saved else command
+
+    def _would_apply(self, command: Command, rejection: Outcome) -> bool:
+        """Whether it was rejected for what other entries had left in force, and a skip has since changed that."""
+        if command.key or not 0 < self._repeats.retried_after < rejection.index:
+            return False
+        if command.name == CANCEL:
+            return command.args["index"] in self._plans.running.keys() | self._schedules.waiting.keys()
+        return command.name in MONITOR_KINDS and rejection.error != _NO_ROOM and not self.orders.objection(command)
 
     def _rules_of(self, index: int, entry: Command) -> int:
         return entry.format or (3 if entry.after_step is not None else 1 if index <= self._of_format_1 else 2)
@@ -827,7 +839,7 @@ class Commands:
             taken_us = orders.cost_us if command.cost_us and budget and step_s else 0
             budget = max(budget, command.args.get("budget", 0.0))
             if taken_us and command.cost_us > room_us(budget, _PACE_SLACK * step_s, taken_us):
-                return refusal(Cause.ORDER, "other tracks, records and alarms have left the budget no room for it")
+                return refusal(Cause.ORDER, _NO_ROOM)
         orders.apply(index, command, self.step)
         return Result("applied", True)
 

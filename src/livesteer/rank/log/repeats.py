@@ -51,7 +51,7 @@ class Repeats:
         self._done: set[int] = set()  # the actions that have run in this attempt
         self._earlier, self._last_actions = script.earlier, frozenset(script.last_actions)
         self._last_step = script.last_step
-        self.holds = script.holds
+        self.holds, self.retried_after = script.holds, script.retried_after
         self.skipping = frozenset(script.skipping)
         self._reached: int | None = None  # the last boundary that was some entry's saved step
         self._old_closings = script.old_closings

@@ -1,0 +1,86 @@
+"""A rejection that rested on what earlier commands had left in force is tried anew once one of those is skipped."""
+
+from __future__ import annotations
+
+import pytest
+
+from livesteer.gateway import monitors
+from livesteer.log import resume
+from tests.past.ponds import DEPTH, Pond, reach
+from tests.past.ponds import resume as resume_pond
+from tests.races.support import steer
+from tests.races.test_plans_and_pauses import Tidal
+from tests.races.test_resumes import resume_to, saved
+from tests.races.test_schedules import done
+
+
+def cancel_too_late(boot):
+    """A `set` ends a forcing, so its `cancel` is rejected. Returns the world, its user, and the step to resume to."""
+    world = boot(toy=Tidal)
+    user = world.user("ann").ready()
+    done(user, lambda run: run.follow("sea", "tide", [0, 1000], [1, 2]))
+    steer(user, "sea", "set", tide=5.0)
+    cancel = done(user, lambda run: run.cancel(1))
+    assert cancel.status == "rejected"
+    world.job.kill()
+    return world, user, cancel.step + 5
+
+
+def tide(job):
+    return job.ranks[0].sea["tide"]
+
+
+def test_a_cancel_ends_the_forcing_that_a_skipped_set_had_ended(boot):
+    world, user, last = cancel_too_late(boot)
+    ended_at = tide(resume_to(world, None, last, skip=(2,), revise=(3,)))
+    assert [it.status for it in saved(user)] == ["applied", "skipped", "applied"]
+    assert 1 < ended_at == tide(resume_to(world, None, last + 20)) == tide(world.replay(last + 20))
+
+
+def test_without_revise_the_attempt_names_the_cancel_and_the_next_one_can_accept_it(boot, monkeypatch):
+    monkeypatch.setattr(Tidal, "may_stop", True)
+    world, user, last = cancel_too_late(boot)
+    assert "revise=[3]" in str(resume_to(world, None, last, skip=(2,)).refusal)
+    world.job.kill()
+    assert not resume_to(world, None, last, skip=(2,), revise=(3,)).refusal
+    assert saved(user)[2].status == "applied"
+
+
+def test_a_rejection_that_an_earlier_release_kept_after_its_skip_repeats_as_it_ran(boot, monkeypatch):
+    world, user, last = cancel_too_late(boot)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(resume, "_retried_after", lambda control, skip: 0)
+        ran = tide(resume_to(world, None, last, skip=(2,), revise=(3,)))
+    assert tide(resume_to(world, None, last, skip=(2,), revise=(3,))) == ran
+    assert saved(user)[2].status == "rejected"
+
+
+def test_a_second_cancel_stops_the_action_if_the_first_is_skipped(boot):
+    world = boot(toy=Tidal)
+    user = world.user("ann").ready()
+    due = world.job.step + 200
+    done(user, lambda run: run.schedule("sea", "set", {"tide": 5.0}, at_step=due))
+    assert [done(user, lambda run: run.cancel(1)).status for _ in range(2)] == ["applied", "rejected"]
+    world.job.kill()
+    job = resume_to(world, None, due + 3, skip=(2,), revise=(3,))
+    assert (job.step, tide(job), saved(user)[2].status) == (due + 3, 0, "applied")
+
+
+@pytest.mark.parametrize(
+    ("sent", "skip", "left"), [(["record", "forget", "forget"], 2, []), (["record", "record"], 1, [2])]
+)
+def test_a_forget_or_a_taken_name_is_tried_anew(boot, monkeypatch, sent, skip, left):
+    monkeypatch.setattr(monitors, "check_name", lambda *_: None)  # So the ranks reject it, as when gateways race.
+    world = boot(toy=Pond)
+    world.run(1)
+    user = world.user("ann").ready()
+    sends = {"record": lambda run: run.record("depth", *DEPTH), "forget": lambda run: run.forget("depth")}
+    last = [done(user, sends[it]) for it in sent][-1]
+    assert last.status == "rejected"
+    world.job.kill()
+    user = resume_pond(world, None, skip=(skip,))
+    reach(world, last.step + 50)
+    assert saved(user)[-1].status == "applied"
+    assert [it.index for it in user.call(lambda run: run.orders())] == left
+    series = user.call(lambda run: run.series("depth"))
+    assert series.steps[0 if left else -1] == last.step - (not left)
