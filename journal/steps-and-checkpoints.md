@@ -72,6 +72,24 @@ The step doesn't count towards `every`, so that solver's records keep their step
 **An earlier release's checkpoint** doesn't hold the fact, but it holds counts. If exactly one step since a record began is unpublished, and that one comes after the record's last due step, the resume takes it for the checkpoint's. That is wrong only for a solver that has left out just one step, within the record's last interval.
 A run that f1502234 saved under MPI, and whose `every=3` record had shifted, now gave every due step.
 
+## `every` counts step numbers
+
+The rules above left three faults, all for a solver that leaves steps unpublished. Its records shifted if nothing said whether the checkpoint's step had been published, which an earlier release's checkpoint never says. And a record with one row listed a false gap after a resume.
+They had one cause. The ranks counted `every` in calls of `publish`, so each row depended on all the calls before it. The gateways and the manual counted it in steps.
+
+| Option | Verdict |
+|---|---|
+| Count a checkpoint's step whether it is published or not | A solver may save on one rank, and the ranks would then differ |
+| Count calls of `apply` | It ends the shift. But the gateways can't tell what is due from that, and every idle step pays for the count |
+| The next row is `every` steps after the last | A row still depends on the one before it, so one unknown step shifts all that follow |
+| **Steps are cut into stretches of `every`, and the first published step of each is due** | Chosen. It is how `every_time` works, and what the released reference says: "so many steps apart" |
+
+A solver that publishes every step sees no change. One that publishes each tenth gets rows 50 steps apart for `every=50`, where it got them 500 apart.
+An unknown step now touches only its own stretch, and is a gap only if it was due. The guess whether it counts is gone, and so is the beat's state for that guess.
+
+The solver reads `looking` before it names its step. So a record looks whenever the widest gap so far would reach its due step. A wider gap than ever puts that one row off by a `publish`, which we prefer to a lost row.
+The gateways are told the greatest common divisor of the gaps. Without it, a solver that numbers its steps in fives got a false gap if a record was forgotten between a due number and the next step. One that publishes unevenly still can, at the last due number before the `forget`: that stretch then truly has no row.
+
 ## Why tracks don't always travel in the checkpoint
 
 We had meant to delete the files in which a plain `checkpoint()` leaves the tracks, and the mending of tracks whose files are gone. That is about 300 lines. Rank 0 can return the whole of a track only if the ranks meet, so one of three things must go:
@@ -90,9 +108,6 @@ If one call ever ends a step, it can also be told that a checkpoint follows. The
 
 - A solver that passes no `last` still can't show its last step. The fault checks no longer excuse that, and the one test of such a solver states what it must be told.
 - A plain checkpoint that is older than the 2 GiB of newer files still loses a `duration`, and says so ([756](bugs/bug-756-resume-loses-a-tracks-steps.md)).
-- If a solver that leaves some steps unpublished dies between a checkpoint and its `publish`, its `every=3` records go on one published step later than an unbroken run's, after a gap. Its calls are exactly those of a solver that was going to leave that step out.
-- Such a solver's records also shift, with no gap, after an earlier release's checkpoint from before `publish`. Its tracks name the step as missed if that release guessed right.
-- After a resume, such a solver's record that has only one row lists a gap `every` steps later, though no step was due there. The gateway has no spacing to go by yet (`past/owed.py`). No value is lacking. The tests of the two cases above found it, and it is an expected failure.
 
 ## What a tester found
 

@@ -13,11 +13,10 @@ from livesteer.model.entries import Progress
 from livesteer.rank.monitors import early_checkpoints
 from livesteer.tracks import shares
 from livesteer.wire import codec
-from tests.past.ponds import DEPTH, POND, Pond, reach, resume
+from tests.past.ponds import DEPTH, POND, Pond, end, leave_only_gateways, reach, resume
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import Shape, World
-from tests.support import unmet
 
 
 def saving_early(toy, publishes=lambda step: True, together=False, savers=range(99)):
@@ -45,6 +44,11 @@ def saving_early(toy, publishes=lambda step: True, together=False, savers=range(
 
 def unevenly(step):
     return step % 7 in (0, 3)
+
+
+def due_among(published, first, every):
+    """The first of these steps in each stretch of `every` steps."""
+    return sorted({(step - first) // every: step for step in reversed(published)}.values())
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -127,8 +131,10 @@ def test_an_uneven_solver_names_its_checkpoints_step_only_if_it_died_before_its_
         assert (reply.steps_missed, reply.complete, alarms(user)[0].steps_missed) == (dies, not dies, dies)
         for every, first in firsts.items():
             series = read(user, f"every{every}", until_step=150)
-            published = [it for it in range(first, 151) if unevenly(it) and it not in [80] * dies]
-            assert series.steps.tolist() == published[::every] and series.gaps == [(80, 80)] * dies
+            due = due_among([it for it in range(first, 151) if unevenly(it)], first, every)
+            lost = [80] * (dies and 80 in due)
+            assert series.steps.tolist() == [it for it in due if it not in lost]
+            assert series.gaps == [(it, it) for it in lost]
 
 
 @pytest.mark.parametrize("is_after_close", [False, True])
@@ -190,19 +196,33 @@ def test_records_keep_their_steps_after_a_checkpoint_of_format_5(toy, saved_step
 @pytest.mark.parametrize("saved_step", [70, 80, 90])
 def test_a_step_that_the_solver_left_out_is_not_counted_after_a_checkpoint_of_format_5(saved_step):
     before, after = records_around_a_resume(saving_early(Pond, lambda step: step % 7 == 1), saved_step, as_format_5)
-    assert after[:2] == before[:2] and after[2][0] == before[2][0]  # The next test has the rare record's gaps.
-
-
-@unmet("after a resume, a record that has only one row is taken to be due `every` steps later, published or not")
-@pytest.mark.parametrize("saved_step", [70, 80, 90])
-@pytest.mark.parametrize("edit", [as_format_5, lambda world, it: it], ids=["format 5", "as saved"])
-def test_a_rare_record_of_an_uneven_solver_has_no_false_gap_after_a_resume(saved_step, edit):
-    before, after = records_around_a_resume(saving_early(Pond, lambda step: step % 7 == 1), saved_step, edit)
     assert after == before
 
 
-@unmet("bug 1414: with no file from the solver's next call, nothing says that an uneven solver published that step")
+@pytest.mark.parametrize("saved_step", [70, 80, 90])
+def test_a_rare_record_of_an_uneven_solver_has_no_false_gap_after_a_resume(saved_step):
+    toy = saving_early(Pond, lambda step: step % 7 == 1)
+    before, after = records_around_a_resume(toy, saved_step, lambda world, it: it)
+    assert after == before
+
+
 @pytest.mark.parametrize("edit", [as_format_5, without_files])
 def test_records_keep_their_steps_if_nothing_says_that_an_uneven_solver_published_its_checkpoints_step(edit):
     before, after = records_around_a_resume(saving_early(Pond, unevenly), 80, edit)
-    assert [steps for steps, _ in after] == [steps for steps, _ in before]
+    assert after == before
+
+
+@pytest.mark.parametrize("stride", [5, 7])
+def test_every_counts_step_numbers_and_a_forget_between_two_published_steps_leaves_no_gap(stride):
+    with World(replace(POND, stride=stride)) as world:
+        user = start(world)
+        firsts = {every: do(user, "record", f"every{every}", *DEPTH, every=every).step for every in range(2, 17)}
+        world.run(1)
+        ends = {every: do(user, "forget", f"every{every}").step for every in firsts}
+        end(world)
+        world.run(2)
+        leave_only_gateways(world)
+        for every, first in firsts.items():
+            series = read(user, f"every{every}")
+            assert series.steps.tolist() == due_among(range(first, ends[every], stride), first, every)
+            assert not series.gaps

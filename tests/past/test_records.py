@@ -112,11 +112,12 @@ def outage(world, names, seconds):
 def test_records_have_every_due_step_from_their_outcome_on(shape):
     with World(shape) as world:
         user = start(world)
-        first = do(user, "record", "quay", *PROBE, every=3).step
+        first = do(user, "record", "quay", *PROBE, every=3 * shape.stride).step
         points = [(patch + 0.5, 0.5) for patch in (7, 0, 11)]
         do(user, "record", "gauges", "row", "probe", {"field": "level", "at": points})
-        mapped = do(user, "record", "map", "row", "window", {"field": "level", "shape": (1, PATCHES)}, every=10).step
-        do(user, "record", "own", "row", "census", every=7)
+        window = {"field": "level", "shape": (1, PATCHES)}
+        mapped = do(user, "record", "map", "row", "window", window, every=10 * shape.stride).step
+        do(user, "record", "own", "row", "census", every=7 * shape.stride)
         do(user, "record", "knobs", "diary", "values")
         user.send()
         world.run(4)

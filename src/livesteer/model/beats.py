@@ -11,6 +11,11 @@ def always_takes_turn(every: int, every_time: float) -> bool:
     return bool(every_time) or every > _SOON_STEPS
 
 
+def due_after(step: int, first_step: int, every: int) -> int:
+    """A record by steps is next due at the first published step from the one that this returns."""
+    return step + every - (step - first_step) % every
+
+
 def intervals_in(elapsed: float, every_time: float) -> float:
     """A record by time is due whenever this changes."""
     return (elapsed / every_time + _ROUNDING) // 1

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from livesteer.model.beats import always_takes_turn, intervals_in
+from livesteer.model.beats import always_takes_turn, due_after, intervals_in
 
 
 class Reach(Struct, frozen=True):
@@ -48,6 +48,7 @@ class Last(NamedTuple):
     step: int
     time: float
     spacing: int  # the least that two have been apart, or 0
+    stride: int = 0  # as in `Due`
 
 
 def after_last(owed: Owed, first_step: int, last: Last | None) -> range:
@@ -57,7 +58,9 @@ def after_last(owed: Owed, first_step: int, last: Last | None) -> range:
     if not last:
         return range(first_step, owed.last_step + 1, owed.every)
     if not owed.every_time:
-        return range(last.step + (apart := last.spacing or owed.every), owed.last_step + 1, apart)
+        stride = (owed.every > 1 and last.stride) or last.spacing or 1  # Format 5 counted only the published steps.
+        due = due_after(last.step, first_step, owed.every) if stride < owed.every else last.step + stride
+        return range(due + (last.step - due) % stride, owed.last_step + 1, max(stride, owed.every))
     then, now = (intervals_in(it - owed.first_time, owed.every_time) for it in (last.time, owed.last_time))
     if then == now:
         return range(0)

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer.model import point_rows
 from livesteer.model.errors import BadRequest
@@ -13,7 +14,7 @@ from livesteer.past.owed import Last, Owed, after_last
 from livesteer.past.store import STEP_MAX, STEPS, VALUES, WHOLE, Store
 from livesteer.past.stretches import result_at
 from livesteer.wire import api
-from livesteer.wire.past import Due, Spans, Stretch
+from livesteer.wire.past import Spans, Stretch
 
 PAGE_BYTES_MAX = 24 << 20
 _NEW_IDS_BYTES = PAGE_BYTES_MAX // 256  # Each change of ids costs a read, and so counts as this much of a page.
@@ -93,8 +94,8 @@ def lacking_after(subject: Subject, stretch: Stretch | None, turns: Spans) -> ra
         return range(0)
     if not stretch:
         return after_last(subject.owed, subject.first_step, None)
-    last = Last(steps_of(stretch).item(-1), np.frombuffer(stretch.times, "<f8").item(-1), _spacing_of(stretch))
-    return after_last(subject.owed, subject.first_step, last)
+    step, time = steps_of(stretch).item(-1), np.frombuffer(stretch.times, "<f8").item(-1)
+    return after_last(subject.owed, subject.first_step, Last(step, time, _spacing_of(stretch), stretch.due.stride))
 
 
 def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tuple[api.Series, api.Reply | None]:
@@ -230,7 +231,7 @@ def _spacing_of(stretch: Stretch) -> int:
 def _cut(it: Stretch, low: int, high: int) -> Stretch:
     """Its `turn` stays that of the row that was first, and `rest` is left out."""
     rows = len(it)
-    due = Due(it.due.count + low, steps_of(it).item(low - 1), it.due.spacing) if low else it.due
+    due = replace(it.due, count=it.due.count + low, previous=steps_of(it).item(low - 1)) if low else it.due
     steps, times, values, mask = (
         data[low * len(data) // rows : high * len(data) // rows] for data in (it.steps, it.times, it.values, it.mask)
     )

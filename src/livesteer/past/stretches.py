@@ -89,7 +89,7 @@ def _join(order: int, parts: list[_Parted]) -> Stretch:
         order,
         turns[0].attempt,
         turns[0].number,
-        Due(dues[0].count, dues[0].previous, dues[0].spacing),
+        Due(dues[0].count, dues[0].previous, dues[0].spacing, stride=dues[-1].stride),
         form,
         np.array([it.step for it in turns], "<i8").tobytes(),
         np.array([it.time for it in turns], "<f8").tobytes(),

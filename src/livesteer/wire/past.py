@@ -21,6 +21,7 @@ class Due(Struct, array_like=True, gc=False):
     previous: int  # the last of those
     spacing: int  # the least that two have been apart, or 0
     results: dict[int, Any] = {}  # by the monitor's index: its encoded result, or a text that says why there is none
+    stride: int = 0  # Published steps have been multiples of this apart. It is 0 if unknown, as in format 5.
 
 
 class Turn(Struct, array_like=True, gc=False):

@@ -52,8 +52,8 @@ class Finisher:
         answers = batches.split([batches.join(turn.records)])
         roll, dues, count = codec.decode(answers[unattended.ROLL].partials[0]), [], 0
         left_out = {}
-        for *beat, indices in roll["dues"]:
-            dues.append(due := Due(*beat))
+        for earlier, previous, spacing, indices in roll["dues"]:
+            dues.append(due := Due(earlier, previous, spacing, stride=roll.get("stride", 0)))
             for order in np.frombuffer(indices, "<i8").tolist():
                 if order not in self._book.commands:
                     await self._book.learn_of(order)

@@ -4,8 +4,7 @@ They have yet to take its step, and no resume can publish that step again. So th
 checkpoint: each rank leaves their new state in a file (tracks/shares.py), and a resume starts from those files.
 If the solver goes on without a `publish`, rank 0 leaves a file that says so.
 
-With no file, the job died first or the files are lost, and the resume names the step as missed. It counts towards a
-record's `every` only if the solver had published every other.
+With no file, the job died first or the files are lost, and the resume names the step as missed.
 """
 
 from __future__ import annotations
@@ -36,7 +35,6 @@ class Early(Struct):
     """What such a checkpoint says of itself."""
 
     step: int
-    is_owed: bool
     place: bytes = b""  # The files will be in this folder.
     ranks: int = 0
 

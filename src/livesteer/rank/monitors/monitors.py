@@ -144,7 +144,7 @@ class Duties:
         saved = {it.name: data for it in self._all if (data := it.save(step, together))}
         if self.busy and publishing is not Publishing.DONE:
             self._saved_early = step, self._monitors.published
-            early = Early(step, publishing is Publishing.OWED)
+            early = Early(step)
             if self._shelf:
                 early.place, early.ranks = os.fsencode(self._shelf.place(*self._saved_early)), self._shelf.ranks
             saved[early_checkpoints.NAME] = codec.encode(early)
@@ -159,14 +159,14 @@ class Duties:
         self._tracks.restore(saved.get(Tracks.name, b""), shares)
         self.follow()
         if early and not is_known:
-            self._recording.miss(early.step, is_sure=early.is_owed)
+            self._recording.miss(early.step)
             self._tracks.miss()
-            self._monitors.published += early.is_owed
+            self._monitors.published += 1
         elif records is not None:
             if shares is None:
                 self._tracks.miss()
             self._monitors.published += 1
         elif resumed.format < early_checkpoints.FIRST_FORMAT and self._recording.lacks_only(resumed.step):
-            self._recording.miss(resumed.step, is_sure=True)  # Such a checkpoint's tracks have counted it already.
+            self._recording.miss(resumed.step)  # Such a checkpoint's tracks have counted it already.
             self._monitors.published += 1
         self._plan()

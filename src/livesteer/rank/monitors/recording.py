@@ -3,6 +3,10 @@
 Monitors that are always due together share a beat, so a thousand gauges cost a step a few lines of Python. With its
 answers, rank 0 gives the roll: which monitors were due, and when each beat was due before.
 
+A beat goes by step numbers, so no resume can shift it. But the solver asks whether anything is looking before it names
+its step. So a beat looks at each step that could reach its due one, going by the widest gap between published steps.
+If the solver passes that with a gap wider than any before, the next published step stands in.
+
 A turn with no answers costs nearly as much as one with a few. So a step that the budget leaves out takes no turn if the
 next roll will soon show the gap. The budget leaves out only records, and never alarms.
 """
@@ -14,10 +18,11 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.budget.laps import RECORDS, Laps
 from livesteer.budget.monitors import MonitorsPace
-from livesteer.model.beats import always_takes_turn, intervals_in
+from livesteer.model.beats import always_takes_turn, due_after, intervals_in
 from livesteer.model.entries import ALARM, RECORD
 from livesteer.model.monitors import Monitor, Monitors
 from livesteer.model.view import VIEW_ERRORS, Plan, load_view
@@ -38,25 +43,27 @@ _LAP = "\n"  # No object's key begins so. A question about such a key has no ans
 
 class _Beat(Struct, array_like=True):
     every: int
-    phase: int  # of `Monitors.published`
+    phase: int  # of its due steps' numbers
     every_time: float
     count: int = 0  # of its due steps so far
     previous: int = 0
     spacing: int = 0
     first_time: float = 0.0
     intervals: float = 0.0  # how many of `every_time` had passed at the last
-    is_off_beat: bool = False  # True if `previous` may not have been due, so that it is no guide to the spacing.
+    unused: bool = False  # It keeps the place of the next in stored beats.
+    widest: int = 0  # `Recording._widest`, in a checkpoint
+    due: float = -math.inf  # The first published step from this one on is due.
 
     def is_told_at_once(self) -> bool:
         """Whether its next due step takes a turn even if it is left out."""
         return self.count < 2 or always_takes_turn(self.every, self.every_time)
 
-    def note(self, step: int, is_sure: bool = True) -> tuple[int, int, int]:
+    def note(self, step: int) -> tuple[int, int, int]:
         """Count a due step. Returns what the roll says of it."""
         count, previous = self.count, self.previous
-        if count and not (self.spacing and (self.is_off_beat or not is_sure)):
+        if count:
             self.spacing = min(self.spacing or step - previous, step - previous)
-        self.count, self.previous, self.is_off_beat = count + 1, step, not is_sure
+        self.count, self.previous, self.due = count + 1, step, due_after(step, self.phase, self.every)
         return count, previous, self.spacing
 
 
@@ -87,25 +94,34 @@ class Recording(Duty):
         self._finer = FinerLevels(comm)
         self._is_afforded = True  # True if the next step's records are to be taken. The solver may be told beforehand.
         self._is_short = False  # True if a due step has been left out since the last turn.
+        self._published: int | None = None  # The last step that was, if this attempt has had monitors since.
+        self._stride = self._widest = 0  # the greatest common divisor of the gaps between those, and the greatest gap
+        self._horizon = math.inf  # The next published step is expected no later.
         self._turn = 0
         self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
 
     def restore(self, saved: bytes) -> None:
         """Call it before the first `follow`."""
         self._beats = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
+        self._widest = max([it.widest for it in self._beats.values()], default=0)
 
     def follow(self) -> bool:
         groups: dict[str, tuple[_Beat, _Members, _Members]] = {}
         served = [it for it in self.orders.live.values() if it.kind in (RECORD, ALARM) and it.is_served]
         for order in served:
             every, every_time = order.args.get("every", 1), order.args.get("every_time", 0.0)
-            key = f"{every_time}@{order.born}" if every_time else f"{every}+{order.born % every}"
+            phase = order.step % every
+            key = f"{every_time}@{order.born}" if every_time else f"{every}%{phase}"
             if key not in groups:
-                beat = self._beats.get(key) or _Beat(every, order.born % every, every_time)
+                beat = self._beats.get(key) or self._beats.get(f"{every}+{order.born % every}")  # as format 5 has it
+                beat = replace(beat, phase=phase) if beat else _Beat(every, phase, every_time)
+                if beat.count:
+                    beat.due = due_after(beat.previous, phase, every)
                 groups[key] = beat, _Members(), _Members()
             _, alarms, records = groups[key]
             (alarms if order.kind == ALARM else records).add(order)
-        self._is_afforded |= not self._groups
+        if not self._groups:
+            self._is_afforded, self._published, self._horizon = True, None, math.inf
         self._beats, self._groups = {key: it[0] for key, it in groups.items()}, list(groups.values())
         self._alarms = next((it for _, it, _ in self._groups if it.orders), _Members())
         self._timed = [it.index for it in served if it.args.get("every_time")]
@@ -115,32 +131,31 @@ class Recording(Duty):
     def looks(self) -> bool:
         if self._alarms.orders:
             return True
-        published = self.orders.published
-        return self._is_afforded and any([published % it.every == it.phase for it in self._beats.values()])
+        return self._is_afforded and any([it.due <= self._horizon for it in self._beats.values()])
 
     def laps_asking_about(self, names: list[str]) -> list[int]:
-        published = self.orders.published
-        due = [it for beat, _, it in self._groups if self._is_afforded and published % beat.every == beat.phase]
+        due = [it for beat, _, it in self._groups if self._is_afforded and beat.due <= self._horizon]
         alarms = [it.index for it in self._alarms.orders if it.object in names]
         return alarms + [RECORDS for it in due for name in names if name in it.objects]
 
     def is_idle(self) -> bool:
-        published = self.orders.published
         for beat in self._beats.values():
-            if published % beat.every == beat.phase and beat.is_told_at_once():
+            if beat.due <= self._horizon and beat.is_told_at_once():
                 return False
         return not self._is_wake_due(self._quiet_steps + 1)
 
     def pass_over(self, step: int) -> None:
-        published, was_due = self.orders.published, False
+        was_due = False
         for beat in self._beats.values():
-            if published % beat.every == beat.phase and step > beat.previous:
+            if beat.due <= step and beat.due <= self._horizon:
                 beat.note(step)
                 was_due = self._is_short = True
+        self._note_published(step)
         self._end_step(was_due, False)
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
-        (step, time, _, _), published = mark, self.orders.published
+        (step, time, _, _), horizon = mark, self._horizon
+        self._note_published(step)
         if self._timed:  # Ranks' clocks may differ in their last bits.
             self.comm.minimum(times := np.array([time if math.isfinite(time) else -math.inf], np.float64))
             time = float(times[0])
@@ -149,7 +164,7 @@ class Recording(Duty):
         for_alarms = for_records = b""
         takes_turn = was_due = False
         for beat, alarms, records in self._groups:
-            if published % beat.every != beat.phase or (beat.count and step <= beat.previous):
+            if beat.due > step or (beat.due > horizon and not pieces_of):
                 continue
             if beat.every_time and not _time_has_come(beat, time):
                 continue
@@ -179,29 +194,25 @@ class Recording(Duty):
     def firm_costs(self) -> dict[int, float]:
         return {it: self.laps.firm_s[it] for it in (*[it.index for it in self._alarms.orders], *self._timed)}
 
-    def miss(self, step: int, is_sure: bool) -> None:
-        """Count the step of the checkpoint, which came before its turn. It is a gap, unless the gateways hold it.
-
-        If the solver may not have meant to publish it, every beat may have slipped there, so each has the gap.
-        """
+    def miss(self, step: int) -> None:
+        """Count the step of the checkpoint, which came before its turn. It is a gap, unless the gateways hold it."""
         for beat in self._beats.values():
-            is_due = self.orders.published % beat.every == beat.phase or not is_sure
-            if is_due and not beat.every_time and not (beat.count and step <= beat.previous):
-                beat.note(step, is_sure)
+            if beat.due <= step and not beat.every_time:
+                beat.note(step)
 
     def lacks_only(self, step: int) -> bool:
-        """Whether the counts show that the solver has published every step since a record began, except this one."""
-        published = self.orders.published
-        return any(
-            step - order.step == published - order.born
-            and (not beat.count or step - beat.previous == (published - 1 - beat.phase) % beat.every + 1)
-            for beat, _, records in self._groups
-            for order in records.orders
-            if beat.every > 1
-        )
+        """Whether the counts show that the solver has published every step since a record began, except one."""
+        records = [order for beat, _, it in self._groups if beat.every > 1 for order in it.orders]
+        return any([step - it.step == self.orders.published - it.born for it in records])
 
     def save(self, step: int, together: bool) -> bytes:
-        return codec.encode(self._beats) if self._beats else b""
+        beats = {key: replace(it, widest=self._widest) for key, it in self._beats.items()}
+        return codec.encode(beats) if beats else b""
+
+    def _note_published(self, step: int) -> None:
+        if self._published is not None and (gap := step - self._published) != self._stride:
+            self._stride, self._widest = math.gcd(self._stride, gap), max(self._widest, gap)
+        self._published, self._horizon = step, step + (self._widest or math.inf)
 
     def _end_step(self, was_due: bool, is_taken: bool) -> None:
         if was_due:
@@ -219,7 +230,7 @@ class Recording(Duty):
             if key and pieces_of:
                 return pieces_of(key)
             lacks = {"left_out": pieces_of is None, "records_left_out": not self._is_afforded}
-            return {"dues": roll, "is_short": self._is_short} | lacks
+            return {"dues": roll, "stride": self._stride, "is_short": self._is_short} | lacks
 
         asked = [(tree.EVERY_GATEWAY, 0, self._turn, _ROLL * (self.comm.rank == 0) + questions)]
         batches.answer_staged(node.board, node.outbox, asked, mark, find)
