@@ -10,6 +10,7 @@ import pytest
 from msgspec import structs
 
 from livesteer.model.entries import Progress
+from livesteer.model.monitors import Monitors
 from livesteer.rank.monitors import early_checkpoints
 from livesteer.tracks import shares
 from livesteer.wire import codec
@@ -162,8 +163,13 @@ def without_files(world, checkpoint):
 
 
 def as_format_5(world, checkpoint):
-    """That format doesn't say whether its step is published."""
+    """That format doesn't say whether its step is published, and its beats go by the count of published steps."""
     progress = codec.decoder(Progress).decode(checkpoint.steering)
+    beats, old = codec.decode(progress.duties["records"]), {}
+    for it in codec.decoder(Monitors).decode(progress.orders).of("record"):
+        every = it.args["every"]
+        old[f"{every}+{it.born % every}"] = [every, it.born % every, *beats[f"{every}%{it.step % every}"][2:8]]
+    progress.duties["records"] = codec.encode(old)
     progress.duties.pop(early_checkpoints.NAME, None)
     return replace(checkpoint, steering=codec.encode(structs.replace(progress, format=5)))
 
