@@ -23,6 +23,9 @@ The shares of up to 4,096 checkpoints are now kept, where it was 256, within the
 [It can't be the default](../steps-and-checkpoints.md#why-tracks-dont-always-travel-in-the-checkpoint), since a solver that saves on one rank would hang.
 It is the manual's contract "Saving together", and `LIVESTEER_CHECK=1` warns of any other checkpoint on several ranks.
 
-**Test.** `tests/tracks/test_mending.py`. Its `test_a_duration_survives_a_resume_from_an_old_checkpoint` passes with `together`. Without, it is an expected failure, as is `test_a_checkpoint_on_one_rank_keeps_a_track`.
+**What is left is a physical limit.** A plain checkpoint holds none of the tracks, because its ranks don't meet and only rank 0's result is saved. Each rank's file is the only copy of its share at that step.
+That copy is gone if somebody deletes it, if its disk is lost, or if Livesteer itself drops it for newer ones at the bounds above, which keep only 16 checkpoints of 4,096 ranks. A read that the gateways' copy can't mend then raises `Incomplete`, which names the steps and the cause. It never looks whole.
+
+**Test.** `tests/tracks/test_mending.py`. Its `test_a_duration_survives_a_resume_from_an_old_checkpoint` passes with `together`. `test_a_duration_whose_only_files_are_gone_raises_and_names_the_steps` checks the limit. Without `together`, the first is an expected failure, as is `test_a_checkpoint_on_one_rank_keeps_a_track`.
 
 **Cost.** Up to four stored copies of such a track. Each read of it unpacks one.

@@ -68,6 +68,22 @@ def test_small_shares_are_kept_for_a_solver_that_saves_at_every_step(monkeypatch
     assert shares.read(places[0] / "0") == b"share"
 
 
+@pytest.mark.parametrize("how", ["dropped", "deleted"])
+def test_a_duration_whose_only_files_are_gone_raises_and_names_the_steps(how):
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["wet"])
+        world.run(3)
+        end(world)
+        if how == "deleted":
+            shutil.rmtree(shares.home_in(world.folder, "sim"))
+        world.launch(saved := world.job.checkpoints[-3 if how == "deleted" else 1])
+        reach(world, world.jobs[0].step + 5)
+        with pytest.raises(Incomplete, match=f"to {saved.step} are missing.*lost, or was dropped"):
+            read(user, "wet")
+        reply = read(user, "wet", allow_partial=True)
+        check(reply, range(reply.since_step, saved.step + 1))
+
+
 DROPPED = pytest.mark.xfail(
     strict=True,
     raises=Incomplete,
