@@ -36,6 +36,9 @@ A command that `close()` applied came after its step's `publish`, so that step's
 | Write the share at each `forget` | Each `forget` would copy its track, though the ranks still hold it |
 | **Write it when the ranks let go** | Chosen. A run that forgets under 33 small tracks never writes one |
 
+A question to the nodes is complete when all ranks have answered, so a node that a resume had left out was never asked. Its agent now says that it holds an earlier attempt's maps, and answers as one more rank, numbered after the real ones. The stations' merging and the gateway's tally needed no new case.
+Writing the shares into the run's folder was weighed: a rank would wait for a disk, and a folder that isn't shared would still leave them on that node. Asking every agent and waiting a fixed time would either delay every search or miss a slow node.
+
 **Records.** An agent says which earlier attempts it holds, for which ranks, and up to which turn. It says so on each new link, whether it has ranks now or not. A gateway recalls an attempt once all its ranks are offered, and goes on until it has reached that turn. The recall that gave up after one second is gone ([bug 1416](bugs/bug-1416-left-out-node-is-not-recalled.md)). The gateway's store is the ack: it asks only for turns that it lacks.
 
 An alarm can't wait for a node that may never come back. It waits two seconds after an outage for offers, and then counts the steps as missed. If they come later it is tested anew, and acts late.
@@ -47,7 +50,7 @@ An alarm can't wait for a node that may never come back. It waits two seconds af
 Each of these is named to the reader, as a gap or as an error.
 
 - A node holds its answers for ten minutes or 64 MiB, in its agent's memory.
-- A share that was left on a node is lost with that node's shared memory, and when 64 newer ones wait behind it. A node that a resume leaves out is not asked for its shares. This takes a track that the ranks let go of before any gateway had stored it.
+- A share that was left on a node is lost with that node's shared memory, and when 64 newer ones wait behind it. This takes a track that the ranks let go of before any gateway had stored it.
 - Four starts from old checkpoints that each pass a track's `forget` push out the first attempt's final map.
 
 ## What it took
@@ -96,7 +99,7 @@ A map that f1502234 cut short in this way stays so. Its `step` shows that, but n
 | Real: a run that f1502234 stored, read and then resumed three times | 2 runs |
 
 The stated limit is real. A resume that left out the node whose agent was down raised for the maps that the ranks had let go, and read the others exactly. The status did not list an earlier attempt's map, so the run counted as saved without it. It now lists one from the offers of the nodes that are left, unless the ranks have that track again or another attempt's final map is stored. Such a run counts as saved only once a resume has that node again.
-Reading the map needs a way to ask an agent that has no ranks, and is an expected failure. If a resume has none of the map's nodes, nothing offers it, and the status still omits it.
+Such a node is now asked too, as described above.
 
 **The branch's lacking step** has a likely cause now. Each trial branched a live run from its newest checkpoint, with records of every step, every third step and by time.
 

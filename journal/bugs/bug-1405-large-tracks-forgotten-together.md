@@ -1,6 +1,6 @@
 # Bug 1405: many or large forgotten tracks can lose their final maps
 
-State: partly fixed
+State: fixed
 
 A model found it while fixing [bug 1404](bug-1404-final-maps-lost-in-a-resume.md), of which it is the rest. Release cdf9a99a has it too.
 
@@ -13,6 +13,9 @@ Raising the samples that the ranks keep was weighed and not built: every later c
 
 **Fix.** Copies are kept by order and attempt. A rank leaves its share of a track that it lets go of on its node, until a gateway has stored it. See [what a result covers](../what-a-result-covers.md).
 
-**Open.** A node that a resume leaves out is not asked for its shares, so such a map can't be read until a later resume has that node again. The status lists it in `unsaved` if any node of the resume holds a share. `test_a_final_map_is_read_from_a_node_that_a_resume_has_left_out` is an expected failure.
+A node that a resume left out was at first not asked for its shares, since questions went by ranks. An agent now says that it holds an earlier attempt's, and is asked whether it has ranks or not.
 
-**Test.** The cases with `held=8` in `tests/tracks/test_overtaken_reads.py`, whose last test guards against the undone fix, and the first three tests in `tests/tracks/test_lost_copies.py`.
+**A physical limit.** From the moment that the ranks let a track go until a gateway has stored it, each share has one copy, in its node's shared memory. If that memory is destroyed meanwhile, or 64 newer maps wait behind it, the map is lost and reading it raises.
+The ranks let go only after 32 more tracks or 16 million samples were forgotten, so no gateway can have reached that node for all that time. To close the window, the ranks would have to wait for a gateway, or hold tracks without bound. A resume from before the `forget` makes the map again.
+
+**Test.** The cases with `held=8` in `tests/tracks/test_overtaken_reads.py`, whose last test guards against the undone fix, and `tests/tracks/test_lost_copies.py`, which also destroys a share.

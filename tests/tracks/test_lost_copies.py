@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import shutil
 from unittest.mock import patch
 
 import pytest
@@ -17,7 +18,6 @@ from livesteer.tracks import finals, shares, windows
 from tests.past.ponds import end, leave_only_gateways, reach
 from tests.simulator.test_tracks import Sea, begin, check, define, read
 from tests.simulator.world import Shape, World
-from tests.support import unmet
 
 
 async def refuse(*_):
@@ -58,7 +58,7 @@ def test_a_final_map_waits_on_its_nodes_while_an_agent_stays_down(monkeypatch, r
             check(read(user, name))
 
 
-def resume_without_a_node_that_holds_a_final_map(world, is_from_before=False):
+def resume_without_a_node_that_holds_a_final_map(world, is_from_before=False, is_agent_back=False):
     """The ranks let go of "peak" while no gateway can store it, and the resume leaves out node 2."""
     user = begin(world, ["peak", "low"])
     world.run(1)
@@ -69,7 +69,8 @@ def resume_without_a_node_that_holds_a_final_map(world, is_from_before=False):
     world.until(lambda: left_on_nodes(world), "the ranks have not let go")
     world.run(2)
     world.job.kill()
-    world.start("agent2")
+    if is_agent_back:
+        world.start("agent2")
     world.kill("gateway0")
     world.launch(early if is_from_before else world.job.checkpoints[-1], 2)
     world.run(2)
@@ -79,17 +80,17 @@ def resume_without_a_node_that_holds_a_final_map(world, is_from_before=False):
     return user
 
 
-def test_the_status_lists_a_final_map_on_a_node_that_a_resume_has_left_out_until_that_node_is_back(monkeypatch):
+def test_the_status_lists_a_final_map_on_a_node_that_a_resume_has_left_out_until_its_agent_is_back(monkeypatch):
     monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
     with World(Shape(toy=Sea)) as world:
         user = resume_without_a_node_that_holds_a_final_map(world)
         unsaved = user.call(lambda run: run.status()).unsaved
-        assert list(unsaved) == ["the track 'peak'"] and "left out" in unsaved["the track 'peak'"]
+        assert list(unsaved) == ["the track 'peak'"] and "its agent is down" in unsaved["the track 'peak'"]
         world.job.end()
         world.until(lambda: world.job.ended, "no end")
         world.run(5)
         assert user.call(lambda run: run.status()).unsaved == unsaved
-        world.launch(world.job.checkpoints[-1])
+        world.start("agent2")
         world.run(10)
         assert not user.call(lambda run: run.status()).unsaved
         check(read(user, "peak"))
@@ -103,13 +104,25 @@ def test_the_status_does_not_list_an_earlier_final_map_of_a_track_that_the_resum
         check(read(user, "peak"))
 
 
-@unmet("bug 1405: a node that has no ranks is not asked for the final maps that it holds")
-def test_a_final_map_is_read_from_a_node_that_a_resume_has_left_out(monkeypatch):
+@pytest.mark.parametrize("shape", [{}, {"stations": 0}, {"gateways": 3}])
+def test_a_final_map_is_read_from_a_node_that_a_resume_has_left_out(monkeypatch, shape):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    with World(Shape(toy=Sea, **shape)) as world:
+        user = resume_without_a_node_that_holds_a_final_map(world, is_agent_back=True)
+        assert not left_on_nodes(world)
+        check(read(user, "peak"))
+
+
+def test_reading_a_final_map_raises_if_a_nodes_share_was_destroyed_before_any_gateway_could_reach_it(monkeypatch):
     monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
     with World(Shape(toy=Sea)) as world:
         user = resume_without_a_node_that_holds_a_final_map(world)
-        assert not left_on_nodes(world)
-        check(read(user, "peak"))
+        shutil.rmtree(world.cluster.node_dir(world.cluster.nodes[2]))
+        world.start("agent2")
+        world.run(5)
+        with pytest.raises(Unavailable, match="final map of the track 'peak' is not stored"):
+            read(user, "peak", timeout=3)
+        assert "the track 'peak'" in user.call(lambda run: run.status()).unsaved
 
 
 def test_an_earlier_track_of_that_name_does_not_stand_in_for_a_map_that_waits_on_the_nodes(monkeypatch):

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -29,6 +30,7 @@ from livesteer.frames import board, control, life
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.topology import leave_for_ranks
+from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.model.lags import SLOW_S
 from livesteer.tracks import finals, snapshot
@@ -61,7 +63,7 @@ class Agent:
         self._budget = 0.0
         self._wariness = Wariness(lambda: self._ranks.state().step_s)
         self._backlog = Backlog()
-        self._offered: list[tree.Offer] = []
+        self._offered = tree.Offers([])
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
         self._noted_at = -math.inf
         self._unnoted = False
@@ -85,8 +87,8 @@ class Agent:
         self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services[details.PATH] = self._details
-        self.answerer.services[snapshot.READ] = partial(read_band, self.folder.path, self.frames)
-        self.answerer.services[finals.OFFERS] = partial(offer_finals, self.folder.path, self.frames)
+        self.answerer.services[snapshot.READ] = partial(self._serve_tracks, read_band)
+        self.answerer.services[finals.OFFERS] = partial(self._serve_tracks, offer_finals)
         # The simulation's own views need not be safe in threads.
         self._own_views = SlowViews(self.answerer, self.meter, threads=1)
         self._slow_builtin_views = SlowViews(self.answerer, self.meter, _SLOW_THREADS)
@@ -127,7 +129,7 @@ class Agent:
     def _opened(self, link: Link) -> None:
         if self.cluster.layout.version:  # The ranks may be older than this agent.
             leave_for_ranks(self.cluster, self.node)
-        self._wanted, self._offered = None, []
+        self._wanted, self._offered = None, tree.Offers([])
         self._offer()
         self._reporter.forget()
         self._ranks.note_new_way()
@@ -135,9 +137,19 @@ class Agent:
         self._look()
 
     def _offer(self) -> None:
-        if (offers := self._backlog.offers(self.frames.attempt)) != self._offered:
+        attempt = self.frames.attempt
+        is_holder = any([it < attempt for it, _ in finals.files_in(self.folder.path)])
+        holders = bits.pack(is_holder and 1 << self.cluster.nodes.index(self.node))
+        if (offers := tree.Offers(self._backlog.offers(attempt), holders)) != self._offered:
             self._offered = offers
-            self._uplink.send(tree.Offers(offers))
+            self._uplink.send(offers)
+
+    def _serve_tracks(self, service: Callable[..., Any], ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
+        value, ranks = service(self.folder.path, self.frames, ask, args)
+        if ask.beyond and self._offered.holders:
+            ranks = bits.pack(bits.unpack(ranks) | bits.unpack(self._offered.holders) << ask.beyond)
+            self._offer()
+        return value, ranks
 
     def _take_file(self, name: str, fd: int) -> None:
         """That rank has moved to a new board and outbox."""

@@ -184,18 +184,26 @@ class Tallies:
         owing = [child for child in children if child.heard & ~accounted]
         return all([child.passed_at > tally.sent_at or child.link.heard_at < since for child in owing])
 
+    @property
+    def holders(self) -> int:
+        return self._children.holders
+
     async def ask_nodes(
-        self, attempt: int, path: str, args: dict[str, Any], timeout_s: float, is_strict: bool = False
+        self, attempt: int, path: str, args: dict[str, Any], timeout_s: float, is_strict: bool = False, beyond: int = 0
     ) -> tuple[Any, int]:
-        """Put a question to every agent that can be heard. Returns the merged answer, if any, and who gave it."""
+        """Put a question to every agent that can be heard. Returns the merged answer, if any, and who gave it.
+
+        `beyond` is as in `tree.Ask`.
+        """
         settled = asyncio.Event()
         number = next(self.question_numbers)
 
         def on_news(tally: Tally) -> None:
-            if not any(child.heard & ~(tally.answered | tally.missed) for child in self._children.current):
+            asked = [child.heard for child in self._children.current] + [self.holders << beyond] * bool(beyond)
+            if not any(it & ~(tally.answered | tally.missed) for it in asked):
                 settled.set()
 
-        ask = tree.Ask(attempt, tree.NODE, number, "", path, Raw(codec.encode(args)), timeout_s)
+        ask = tree.Ask(attempt, tree.NODE, number, "", path, Raw(codec.encode(args)), timeout_s, beyond)
         batch = tree.Batch(attempt, tree.NODE, batches.pack(number, "", path, Plan(args)), ask=ask)
         tally = self.ask(batch, None, {number: None}, on_news, {}, [])
         on_news(tally)

@@ -29,7 +29,7 @@ _LOOK_S = 0.25
 _FETCH_S = 30.0
 _RETRY_S, _FINAL_RETRY_S = 5.0, 1.0
 _CLOSING_S = 3.0
-_LEFT_OUT = "a node that held a share of its final map is lost, or a resume has left out that node"
+_OUT_OF_REACH = "a node that held a share of its final map is lost, or its agent is down"
 
 _Key = tuple[int, int, bool]  # an attempt, a track's index, and whether that track has had its last step
 
@@ -81,7 +81,7 @@ class TrackCopies:
         }
         if not unsaved and self._kept() and run_state.is_whole and self._searched != self._situation:
             return {"the forgotten tracks": self._trouble}  # The nodes have yet to say whether they hold any.
-        return {f"the track {it.name!r}": self._trouble or _LEFT_OUT for it in self._left_earlier()} | unsaved
+        return {f"the track {it.name!r}": self._trouble or _OUT_OF_REACH for it in self._left_earlier()} | unsaved
 
     def _left(self) -> list[Monitor]:
         return [it.order for it in self._store.offered if it.attempt == self._run_state.attempt]
@@ -103,7 +103,8 @@ class TrackCopies:
     @property
     def _situation(self) -> object:
         run_state = self._run_state
-        return run_state.heard, run_state.dead, set(self._kept()), run_state.published and run_state.attempt
+        nodes = run_state.heard, self._tracks.holders
+        return nodes, run_state.dead, set(self._kept()), run_state.published and run_state.attempt
 
     async def _keep_up(self) -> None:
         while windows.kept_by_ranks(self._run_state.orders) or self._searched != self._situation:

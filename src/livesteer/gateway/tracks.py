@@ -108,6 +108,11 @@ class Tracks:
             finally:
                 self._fetching -= samples
 
+    @property
+    def holders(self) -> int:
+        """The nodes that hold an earlier attempt's final maps, whether they have ranks now or not."""
+        return self._tallies.holders
+
     async def store_finals(self, deadline: float) -> None:
         """Store the maps that ranks have left on their nodes, and ack those. It raises if another try may do more."""
         run_state, store = self._run_state, self._store
@@ -130,11 +135,11 @@ class Tracks:
                 store.offered = [it for it in store.offered if it.key not in stored]
 
     async def _offers(self, stored: list[tuple[int, int]]) -> list[finals.Offer]:
-        run_state = self._run_state
+        run_state, beyond = self._run_state, self._run_state.everyone.bit_length()
         offers, ranks = await self._tallies.ask_nodes(
-            run_state.attempt, finals.OFFERS, {"stored": stored}, _BAND_S, True
+            run_state.attempt, finals.OFFERS, {"stored": stored}, _BAND_S, True, beyond
         )
-        if run_state.heard & ~ranks:
+        if (run_state.heard | self.holders << beyond) & ~ranks:
             raise Unavailable("a node has not said which forgotten tracks it holds")
         return offers or []
 
@@ -265,11 +270,11 @@ class Tracks:
         args = {"track": order.index, "reader": reader, "step": step, "how": tiles.how, "shape": order.args["shape"]}
         bands, accounts, args["attempt"] = list(tiles.bands(_BAND_SAMPLES)), list[Account](), attempt
         living, heard = (run_state.attempt, (1 << size) - 1) if size else (attempt, run_state.everyone)
-        everyone = heard
+        everyone, beyond = heard, size and run_state.everyone.bit_length()
 
         async def read(band: tuple[int, int]) -> int:
             wait_s = min(max((deadline - self._loop.time()) / 2, _POLL_S), _BAND_S)
-            share, _ = await self._tallies.ask_nodes(living, snapshot.READ, args | {"band": band}, wait_s, True)
+            share, _ = await self._tallies.ask_nodes(living, snapshot.READ, args | {"band": band}, wait_s, True, beyond)
             if not share:
                 return 0
             accounts.append(msgspec.convert(share[0], Account))

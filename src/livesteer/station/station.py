@@ -126,7 +126,7 @@ class Station:
 
     def _opened(self, link: Link) -> None:
         self._feed.add_source(link)
-        if self._offers.offers:
+        if self._offers.offers or self._offers.holders:
             link.send(self._offers)
         link.send(self._roster)
         link.send(tree.Report(self._roster.attempt, self._summaries(0, self._reported), self._children.vitals()))
@@ -183,7 +183,7 @@ class Station:
         roster = tree.Roster(children.attempt, children.size, children.members(), children.catalogue)
         urgent = _without_stalls(roster) != _without_stalls(before)
         self._roster_stale = False
-        if (offers := tree.Offers(children.offers())) != self._offers:
+        if (offers := tree.Offers(children.offers(), bits.pack(children.holders))) != self._offers:
             self._offers = offers
             self._tell(offers)
         if not urgent and now < self._roster_due_at - 0.002:

@@ -2,6 +2,7 @@
 
 Ranks hold only the last few tracks that were forgotten, and never wait for a gateway. So a rank leaves a snapshot of
 any older one, labelled with its order. Its agent offers those to the gateways, and removes the ones that they ack.
+An agent that holds an earlier attempt's says so (`tree.Offers`), and is then asked even if a resume has left it out.
 """
 
 from __future__ import annotations

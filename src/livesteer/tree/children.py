@@ -5,8 +5,8 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections.abc import Callable
-from functools import partial
-from operator import attrgetter
+from functools import partial, reduce
+from operator import attrgetter, or_
 from typing import Any, Protocol
 
 from msgspec import Struct
@@ -69,6 +69,7 @@ class Child:
         self.ranks = self.ranks_ok = 0
         self.vitals = tree.Vitals()
         self.offers: list[tree.Offer] = []
+        self.holders = 0  # as in `tree.Offers`
         self.holdings: dict[int, Holding] = {}  # They are listed by serial, the oldest first.
         # The child's latest covers are kept both as they came and unpacked.
         self.covers: tuple[dict[str, bytes], dict[str, int]] = ({}, {})
@@ -160,6 +161,11 @@ class Children:
             ranks = bits.unpack(known.ranks) | bits.unpack(it.ranks)
             merged[it.attempt] = replace(it, ranks=bits.pack(ranks), end=min(it.end, known.end))
         return [merged[it] for it in sorted(merged)]
+
+    @property
+    def holders(self) -> int:
+        """The nodes within reach that hold an earlier attempt's final maps."""
+        return reduce(or_, [it.holders for it in self.by_name.values() if not it.silent], 0)
 
     @property
     def listing(self) -> list[Child]:
@@ -291,7 +297,7 @@ class Children:
             self.registry_bytes += link.message_bytes
             self._take_roster(child, message)
         elif kind is tree.Offers:
-            child.offers = message.offers
+            child.offers, child.holders = message.offers, bits.unpack(message.holders)
             self._owner.roster_changed(child)
         elif kind is tree.Timings:
             link.received_messages -= 1  # It rode with another.

@@ -22,6 +22,9 @@ def send(children: Children, batch: tree.Batch, wanted: dict[str, int]) -> tuple
     Returns the children that were asked, the ranks that are ruled out, and a dict with the key of each object that
     those ranks hold.
     """
+    if batch.ask and batch.ask.beyond:  # A resume may have left these out.
+        for child in [it for it in children.by_name.values() if it.holders and it not in children.current]:
+            child.link.send(batch)
     if batch.attempt != children.attempt:
         return [], 0, {}
     asked = []

@@ -203,6 +203,7 @@ class Ask(Struct, array_like=True):
     view: str
     args: Raw
     timeout_s: float
+    beyond: int = 0  # If set, `Offers.holders` are asked too, and node N answers as one more rank, `beyond` + N.
 
 
 SHORT, HOGGED, FLOODED = 1, 2, 4  # These bits stand for the budget's signals of the same names.
@@ -330,6 +331,7 @@ class Offers(Message):
     """Sent up on each new link and at each change, by nodes with or without ranks. It replaces the one before."""
 
     offers: list[Offer]
+    holders: bytes = b""  # These nodes, by their places in the cluster's list, hold an earlier attempt's final maps.
 
 
 class Trade(Message):
