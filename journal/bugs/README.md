@@ -77,8 +77,8 @@ some of them. Of 862: 784 fixed, 49 partly fixed, 3 open, 20 shown to be impossi
 | [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | partly fixed | A pause is `applied`, but the run goes on while a series' reaction raises |
 | [1309](bug-1309-sound-move-needs-the-word.md) | shown to be impossible | A move that loses nothing can need `--accept-loss` |
 | [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | shown to be impossible | A client that keeps asking, on an overloaded token, sees few steps |
-| [1405](bug-1405-large-tracks-forgotten-together.md) | partly fixed | Many or large forgotten tracks can lose their final maps |
-| [1414](bug-1414-early-checkpoint-shifts-records.md) | partly fixed | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
+| [1405](bug-1405-large-tracks-forgotten-together.md) | fixed | Many or large forgotten tracks can lose their final maps |
+| [1414](bug-1414-early-checkpoint-shifts-records.md) | fixed | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
 | [1430](bug-1430-records-repay-slowly.md) | tried and failed | A record that has run ahead takes half of its share for up to 100 s |
 | [1432](bug-1432-handlers-in-turn-taken-for-a-stop.md) | tried and failed | A group whose handlers are slow on different ranks is taken for a stop |
 | [1522](bug-1522-five-older-limits-are-missed.md) | tried and failed | Five limits of release 8e48277's tests are missed |
