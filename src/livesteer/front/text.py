@@ -35,7 +35,8 @@ def plain(value: Any, on_array: Callable[[np.ndarray], Any]) -> Any:
         return [plain(item, on_array) for item in value]
     if isinstance(value, msgspec.Struct):
         tag = {"type": type(value).__name__} if isinstance(value, api.Message) else {}
-        return tag | plain(msgspec.structs.asdict(value), on_array)
+        named = zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True)
+        return tag | plain(dict(named), on_array)
     if isinstance(value, np.ndarray | np.generic):
         return on_array(np.asarray(value)) if value.ndim else plain(value.item(), on_array)
     return value

@@ -18,7 +18,7 @@ TRACK = ("value", "when", "step", "time", "since_step", "steps_missed", "unit", 
 
 def plain(value: Any) -> Any:
     if isinstance(value, msgspec.Struct):
-        return plain(msgspec.structs.asdict(value))
+        return plain(dict(zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True)))
     if dataclasses.is_dataclass(value):
         return plain({it.name: getattr(value, it.name) for it in dataclasses.fields(value)})
     if isinstance(value, dict):
