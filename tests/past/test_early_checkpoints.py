@@ -232,3 +232,14 @@ def test_every_counts_step_numbers_and_a_forget_between_two_published_steps_leav
             series = read(user, f"every{every}")
             assert series.steps.tolist() == due_among(range(first, ends[every], stride), first, every)
             assert not series.gaps
+
+
+def test_a_gap_wider_than_ever_puts_one_row_off_by_a_publish_and_loses_none():
+    left_out = []
+    with World(replace(POND, toy=saving_early(Pond, lambda step: step not in left_out))) as world:
+        user = start(world)
+        first = do(user, "record", "rare", *DEPTH, every=30).step
+        left_out += range(first + 55, first + 65)
+        reach(world, first + 140)
+        series = read(user, "rare", until_step=first + 120)
+        assert (series.steps - first).tolist() == [0, 30, 66, 90, 120] and not series.gaps
