@@ -211,3 +211,8 @@ def test_a_track_that_lacks_steps_is_incomplete_and_so_is_its_file():
 def test_a_record_by_time_of_format_4_owes_nothing_if_the_model_time_then_stood_still():
     owed, last = Owed(last_step=50, every_time=10.0, first_time=0.0), Last(step=40, time=80.0, spacing=5)
     assert not after_last(owed, 0, last)
+
+
+@pytest.mark.parametrize(("last_step", "lacking"), [(50, []), (55, [55]), (70, [55, 70])])
+def test_a_record_of_format_5_keeps_the_spacing_that_counted_only_published_steps(last_step, lacking):
+    assert list(after_last(Owed(last_step, every=3), 10, Last(step=40, time=4.0, spacing=15))) == lacking
