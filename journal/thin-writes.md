@@ -107,3 +107,30 @@ A run of f1502234 with 32 such commands resumed on 3, 1 and 4 ranks with the sam
 
 **What is left.** Both were seen once among those sets, with cells 30 times as long as wide. A strip that crossed 30 of them, and was 0.9 of one wide, was `applied` with two holes.
 Lengths are measured in the mesh's units, in which that strip is about as wide as it is long. Another, 1.3 cells wide, was `partial` for one cell, and we did not trace why.
+
+## What `applied` promises
+
+The criterion had only been compared with itself, as shares of shapes that are `partial`. `tests/commands/test_watertight_levees.py` asks the user's question, with Shapely as the judge.
+It takes every two shown cells that share an edge. If the line between their centres crosses the levee's crest, over 3.5 cells from its ends, and neither was written, the outcome must not be `applied`.
+Its levees are 9 to 14 cells long and 0.3 to 1 wide, so that many have a single hole. I expected it to pass, and it found two wrong answers.
+
+| Find | Levees that leaked and were `applied`, of 300 on each mesh | Rule now | After |
+|---|---|---|---|
+| A levee that is drawn as many short polygons. Each one's ends passed for free tips | 74 to 178, on all six kinds of mesh | An end counts if another polygon's outline comes within its reach | 0 |
+| A hole where two levels meet, between a fine centre and a coarse one. Neither level has a gap of its own | 2, on both refined meshes | Each rank also tests the links from its patches' edges to the coarser cells that could lie there | 0 |
+
+Another seed gave no leak in 1,500 levees on each of the refined, triangular and quadrilateral meshes. Nor did 400 across a jump of two levels, in 2-D and in 3-D.
+
+A gateway doesn't know where levels meet, so on a mesh with levels the ranks now look at every polygon that isn't plump. Ordinary boxes and discs cost what they did.
+These are one rank's CPU times with 10,240 patches on two levels, as the best and worst of seven on a busy machine:
+
+| A `set` along a strip 4 cells wide | Before | Testing all patches in its bounds | Only those that it crosses |
+|---|---|---|---|
+| 50 cells long | 3 to 5 ms | 11 to 23 ms | 10 to 22 ms |
+| 700 cells long | 36 to 44 ms | 285 to 304 ms | 43 to 61 ms |
+
+**Why a free end is no wrong answer.** A `set` writes exactly the cells whose centres its region holds, so every shape ends a little short of its outline.
+A crossing is let pass only if the outline that it cuts off is at most six times its link, so all of that part is within three links of the link. That is a bound which the manual states, and the test holds.
+It also covers the strip on cells 30 times as long as wide, whose two holes were within that distance. To count those too would make ordinary corners `partial`, since any corner can cut a link.
+
+The test covers fields on cells. For a field on faces or vertices, links between two levels are not tested. On an unstructured mesh the neighbours are still estimated, and the test's cells are only mildly distorted.

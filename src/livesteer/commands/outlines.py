@@ -1,8 +1,9 @@
 """Where a region's outline runs among cells: which cells it crosses, and where the region slips between their centres.
 
 A *gap* is a place where a region passes between two neighbouring centres and holds neither, as a thin dike does. Every
-corner of a polygon may do that too, so it counts only if the part that it cuts off is long and narrow. A small
-polygon that holds no centre, among others that do, is also a gap. Nothing here depends on which rank has a cell.
+corner of a polygon may do that too, so it counts only if the part that it cuts off is long and narrow, or may lead on
+to another polygon. A small polygon that holds no centre, among others that do, is also a gap. Nothing here depends on
+which rank has a cell.
 """
 
 from __future__ import annotations
@@ -102,8 +103,13 @@ class Outline:
         is_gap = (links[one] == links[other]) & (self.polygon[sides[one]] == self.polygon[sides[other]])
         at, rings = self.lengths.cumsum()[sides] - (1 - on_side) * self.lengths[sides], self.ring[sides]
         around, apart = np.bincount(self.ring, self.lengths)[rings[one]], np.abs(at[one] - at[other])
-        longest = np.hypot(*link[one].T) * np.maximum(_CUT_CELLS, _CUT_WIDTHS * (on_link[other] - on_link[one]))
-        is_gap &= (np.minimum(apart, around - apart) > longest) | (rings[one] != rings[other])
+        size, width, cut = np.hypot(*link[one].T), on_link[other] - on_link[one], np.minimum(apart, around - apart)
+        leads_on = (cut > size * np.maximum(_CUT_CELLS, _CUT_WIDTHS * width)) | (rings[one] != rings[other])
+        if len(self.bounds) > 1:  # A levee may be drawn as many short pieces, whose ends are not free.
+            tips = np.flatnonzero(is_gap & ~leads_on)
+            own, near = self.crossing(middles[tips], np.outer((cut + size * width)[tips] / 2, (1, 1)))
+            leads_on[tips[own[self.polygon[near] != self.polygon[sides[one[tips[own]]]]]]] = True
+        is_gap &= leads_on
         if is_gap.any():
             holds = self.region.contains(*np.array([middles[is_gap], a[one[is_gap]], b[one[is_gap]]]).T)
             is_gap[is_gap] = (holds == (True, False, False)).all(1)

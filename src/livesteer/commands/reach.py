@@ -49,7 +49,8 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
     if can_hide:
         return True
     outline, grid = Outline(Region.from_wire(region)), grid.staggered(stagger_of(spec, args["field"]))
-    if isinstance(region, dict) and outline.lengths.sum() > _OUTLINE_CELLS_MAX * min(map(grid.thinnest, (0, 1))):
+    is_long = outline.lengths.sum() > _OUTLINE_CELLS_MAX * min(map(grid.thinnest, (0, 1)))
+    if isinstance(region, dict) and (is_long or spec.levels > 1):  # Only the ranks know where two levels meet.
         return not outline.is_plump
     return any(len(gaps_of_level(grid, level, outline)) for level in range(spec.levels))
 

@@ -10,6 +10,7 @@ write has not missed altogether. A gather that is put back must know which cells
 from __future__ import annotations
 
 from collections.abc import Iterator
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -40,10 +41,12 @@ def consult(comm: Communicator, mesh: Mesh | None, command: Command, rules: int)
     if is_gather(command):
         return {"finer": _pooled(comm, _finer_near(mesh, region) if mesh else np.empty(0, np.int64))}
     found = [*_suspects(mesh, field, region)] if mesh and mesh.spec.nested else []
-    found += _in_gaps(mesh, field, Outline(region)) if mesh and rules >= EXACT_FORMAT else ()
+    if mesh and rules >= EXACT_FORMAT:
+        found += [*_in_gaps(mesh, field, outline := Outline(region)), *_at_seams(mesh, field, outline)]
     suspects = _pooled(comm, np.concatenate([np.empty((0, _COLUMNS), np.int64), *found])).reshape(-1, _COLUMNS)
     if not len(suspects):
         return {}
+    suspects = np.unique(suspects, axis=0) if rules >= EXACT_FORMAT else suspects  # A seam may name a cell again.
     is_own, votes = np.zeros(len(suspects), bool), np.ones(len(suspects) + 1)
     if mesh:
         layout, scales = mesh.layout, grid_of(mesh.spec).scales[mesh.layout.level]
@@ -88,9 +91,44 @@ def _in_gaps(mesh: Mesh, field: str, outline: Outline) -> Iterator[np.ndarray]:
             boxes, along = ranges(first[:, axis], end[:, axis])
             first, end = first[boxes], end[boxes]
             first[:, axis] = along
-        suspects, centres = np.full((len(first), _COLUMNS), level), first * grid.scales[level] + grid.scales[level] // 2
-        suspects[:, 2 : 2 + grid.dim] = np.minimum(centres, np.subtract(grid.counts, 1))
-        yield suspects
+        yield _in_a_gap(grid, level, first)
+
+
+def _at_seams(mesh: Mesh, field: str, outline: Outline) -> Iterator[np.ndarray]:
+    """Coarser cells that would border this rank's patches, if the region slips between one and its finer neighbour."""
+    layout, grid = mesh.layout, grid_of(mesh.spec)
+    if stagger_of(mesh.spec, field) or outline.region.is_box or outline.is_plump:
+        return
+    for level, coarser in [(it, coarser) for it in np.unique(layout.level).tolist() for coarser in range(it)]:
+        ratio, (first, end) = grid.scales[coarser] // grid.scales[level], grid.span(outline.region.bounds, level)
+        last = np.array(grid.counts) // grid.scales[level] - 1
+        is_near = (layout.level == level) & ((layout.lo < end + ratio) & (layout.hi > first - ratio)).all(1)
+        lo, hi = layout.lo[is_near], layout.hi[is_near]
+        low, high = [_positions(grid, level, it.clip(0, last)) for it in (lo - ratio, hi + ratio)]
+        crossed = np.unique(outline.crossing((low + high) / 2, (high - low) / 2)[0])
+        lo, hi = lo[crossed], hi[crossed]
+        for axis, is_far in product((0, 1), (False, True)):
+            faces = (hi if is_far else lo)[:, axis]
+            own = np.flatnonzero((faces % ratio[axis] == 0) & (faces > 0) & (faces <= last[axis]))
+            patches, along = ranges(lo[own, 1 - axis], hi[own, 1 - axis])
+            inner, outer = (cells := np.maximum(lo, first)[own[patches]]), cells.copy()
+            inner[:, 1 - axis] = outer[:, 1 - axis] = along
+            inner[:, axis], outer[:, axis] = faces[own[patches]] - is_far, faces[own[patches]] - (not is_far)
+            outer //= ratio
+            a, b = _positions(grid, level, inner), _positions(grid, coarser, outer)
+            links, sides = outline.crossing((a + b) / 2, np.abs(b - a) / 2 + grid.thinnest(1 - axis) / 8)
+            outer = outer[links[outline.gaps(links, sides, a[links], b[links])[0]]]
+            yield _in_a_gap(grid, coarser, outer)
+
+
+def _positions(grid: Grid, level: int, cells: np.ndarray) -> np.ndarray:
+    return np.column_stack([grid.centres(level, it, cells[:, it]) for it in (0, 1)])
+
+
+def _in_a_gap(grid: Grid, level: int, cells: np.ndarray) -> np.ndarray:
+    suspects, centres = np.full((len(cells), _COLUMNS), level), cells * grid.scales[level] + grid.scales[level] // 2
+    suspects[:, 2 : 2 + grid.dim] = np.minimum(centres, np.subtract(grid.counts, 1))
+    return suspects
 
 
 def _suspects(mesh: Mesh, field: str, region: Region) -> Iterator[np.ndarray]:
