@@ -31,7 +31,7 @@ The options that lost were weighed on paper, unless it says otherwise.
 | What does a refused gateway do? | It ends | A job would then run unsteered |
 | | It answers queries, and refuses commands and resumes | Chosen, as for a damaged log |
 
-A log of formats 1 to 5 has no table, but its mark says where it was last written. If that file can be read, it is treated as the home. If not, the log opens as it did before.
+A log of formats 1 to 5 has no table, but its mark says where it was last written. That place is treated as the home. At first the log opened as before if that place was gone, which [has ended](#an-old-etcd-and-a-folder-of-an-earlier-release).
 
 ## What the seeded operator found
 
@@ -106,6 +106,23 @@ Only the handover's test of an inode was deleted.
 - `livesteer run` took 41 starts after `rsync`, `cp -a`, `cp -al`, `mv`, `tar` and links, in folders of this release and of f1502234. It forked twice, both times in the folders of f1502234 that the last limit below describes.
 - A successor with its own disk and host name, in a mount namespace, went on at the home's path, and was refused at another.
 
+## An old etcd, and a folder of an earlier release
+
+Two forks were left that files could show after all. Each has a test in `tests/launch/test_home.py` that failed without its fix.
+
+**A restore left the old etcd usable.** It now writes the new folder's name in two places (`log/succession.py`).
+
+| Place | What it stops | Why it isn't enough alone |
+|---|---|---|
+| A key in etcd, which every append compares | Any gateway, even a living one in an unknown copy | A run's own members have usually ended by then |
+| A note among the old folder's marks | Gateways, backups and moves in that folder, and in copies that can read it | A copy on another machine can't read it |
+
+A record in the log itself would have parted it from its backup, and the key `closed` belongs to the members, who remove it. An append costs one more comparison in the same transaction, which was not timed.
+`adopt` removes both, unless the restored folder is still there. The note also leads a second restore to the first one's folder, whose commands it would have dropped in silence.
+
+**A stale copy from before format 6 passed for the newest if its first path was gone.** Its mark names that path, so the doubt could be seen, and the code had an exception that ignored it. Deleting the exception makes it one rule: a log that isn't where it was last written needs `adopt`.
+The price is one `adopt` for an old folder that was honestly moved, as for a new one. Its exports, replays and branches need none. The tests that resume unpacked runs of formats 3 to 5 now adopt them first.
+
 ## What no file can show
 
 - An older copy that is put in the home's place looks like the home.
@@ -113,5 +130,6 @@ Only the handover's test of an inode was deleted.
 - Two copies from before the first start may both begin the run, if neither can read the folder that `init` wrote, unless `init` ran on that host.
 - `tend` replaces a gateway that it has never heard and that has never used its folder, since the host may have been lost before it started.
 - A copy whose log is level may lack the home's newest records and tracks. They stay in the old folder.
-- Two copies of a run's own etcd go on if neither folder can read the other. A restore leaves the old etcd usable too, and says so.
-- A log of formats 1 to 5 opens as it did before, if the place in its mark is gone. It also can't know of a copy in which an earlier release has gone on.
+- Two copies of a run's own etcd go on if neither folder can read the other.
+- After a restore, an old etcd acks only if it was not running then, and its gateway has a copy of the folder that can't read the old one. No byte that the restore could write is within that gateway's reach.
+- A log of formats 1 to 5 can't know of a copy in which an earlier release has gone on, since that release wrote nothing back. One that has no mark names no place at all.

@@ -15,6 +15,7 @@ from livesteer.log.opening import etcd_store, with_credentials_in
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import Unavailable
 from tests.launch.test_moving import Log, ack, gateway, out_of_reach, restore, site, tool  # noqa: F401
+from tests.ports import free_ports
 from tests.support.deployment import until
 
 # ruff: noqa: F811
@@ -225,6 +226,10 @@ def test_a_copy_of_a_log_that_names_no_home_goes_by_its_mark(site, used, origina
     if original == "ahead":
         assert f"has gone on in {used}" in refusal(copy)
     else:
+        if original == "gone":  # It may have gone on, and been renamed.
+            assert ADOPT in refusal(copy)
+            site.folder = copy
+            tool(site, "adopt")
         assert ack(copy, 1) == [2] and (original == "gone" or f"has gone on in {copy}" in refusal(used))
 
 
@@ -330,3 +335,46 @@ def test_of_two_folders_with_the_disks_of_the_runs_etcd_only_one_goes_on(site, g
     assert str(ahead) in tool(site, "backup", site.home / "backup", code=1)
     with members(site, ahead):
         assert ack(ahead, 1) == [3]
+
+
+def restore_elsewhere(site, name="new"):
+    """Returns the new folder, which has a SQLite log."""
+    old, site.folder = site.folder, site.home / name
+    said = restore(site, site.home / "backup")[0]
+    assert f"{old} takes no more commands" in said
+    new, site.folder = site.folder, old
+    return new
+
+
+def test_a_restore_into_another_folder_stops_the_old_log_in_a_sites_etcd(site):
+    tool(site, "init", "--etcd", site.etcd()[1])
+    ack(site.folder, 1)
+    tool(site, "backup", site.home / "backup")
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    with Log(copy) as living:
+        new = restore_elsewhere(site)
+        with out_of_reach(site.folder), pytest.raises(Unavailable, match=f"restored into {new}"):
+            living.ack()
+    assert ack(new, 1) == [2] and f"restored into {new}" in refusal(site.folder)
+    assert f"restored into {new}" in tool(site, "adopt", code=2)
+    shutil.rmtree(new)  # It was a rehearsal.
+    tool(site, "adopt")
+    assert ack(site.folder, 1) == [2] and ack(copy, 1) == [3]
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
+def test_a_restore_into_another_folder_stops_a_runs_own_etcd_that_was_not_running(site):
+    hosts = "--nodes", "localhost", "--gateway-hosts", "127.0.0.[2-4]", "--port", free_ports(8)
+    tool(site, "init", *hosts)
+    with members(site, site.folder):
+        ack(site.folder, 1)
+    tool(site, "backup", site.home / "backup")
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    assert ack(new := restore_elsewhere(site), 1, applied=True) == [2]
+    for words in (["backup", site.home / "again"], ["init", "--resume", *hosts]):
+        assert f"restored into {new}" in tool(site, *words, code=2)
+    for folder in (site.folder, copy):
+        with members(site, folder):
+            assert f"restored into {new}" in refusal(folder)
+    site.folder = site.home / "second"
+    assert "lacks commands 2 to 2" in tool(site, "init", "--resume", "--from", site.home / "backup", code=2)

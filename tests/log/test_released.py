@@ -13,7 +13,9 @@ from pathlib import Path
 import pytest
 
 from livesteer import Steering, UsageError
+from livesteer.launch.moving import adopt_log
 from livesteer.log import export_run
+from livesteer.model.cluster import load_cluster
 from tests.log.released import awkward, solver, strided, varied
 from tests.ports import free_ports
 from tests.support import ROOT, wait_until
@@ -26,6 +28,12 @@ def unpack(name: str, folder: Path) -> Path:
     ports = defaultdict(lambda: free_ports(1))  # a resumed run takes its old ports, which its other tests would want
     for path in (*folder.rglob("cluster.json"), *folder.rglob("local.json")):
         path.write_text(re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda found: str(ports[found[0]]), path.read_text()))
+    return folder
+
+
+def adopted(folder: Path) -> Path:
+    """An unpacked run is not where it was written, so it goes on only once somebody says that it is the newest."""
+    adopt_log(folder, load_cluster(folder), None)
     return folder
 
 
@@ -195,7 +203,7 @@ def test_a_run_of_format_3_resumes_with_its_whole_history(tmp_path, start_cluste
     if checkpoint == "middle1.json":  # It must pass that closing.
         monkeypatch.setenv("LIVESTEER_REVISE", "16")
     command = [sys.executable, varied.__file__, saved, checkpoint]
-    cluster = start_cluster(saved / "run", nodes=1, ranks=1, command=command, resume=True, budget=1.0)
+    cluster = start_cluster(adopted(saved / "run"), nodes=1, ranks=1, command=command, resume=True, budget=1.0)
     with cluster.connect() as run:
         wait_until(lambda: (run.status().step or 0) > last["step"] + 1)
         assert run["river"].values().value == last["river"]
@@ -234,7 +242,7 @@ def test_a_run_of_format_4_resumes_with_its_whole_history(tmp_path, start_cluste
     saved = unpack("format4.tar.gz", tmp_path) / "whole"
     history, last = read(saved / "history.json"), read(saved / "closed1.json")
     command = [sys.executable, awkward.__file__, saved, checkpoint]
-    cluster = start_cluster(saved / "run", nodes=1, ranks=1, command=command, resume=True, budget=1.0)
+    cluster = start_cluster(adopted(saved / "run"), nodes=1, ranks=1, command=command, resume=True, budget=1.0)
     with cluster.connect() as run:
         wait_until(lambda: (run.status().step or 0) > last["step"])
         assert run["gate"].values().value == last["gate"]

@@ -15,7 +15,7 @@ import livesteer
 from livesteer.log import export_run
 from tests.log.released import tidal
 from tests.log.released.readings import read_past
-from tests.log.test_released import read, unpack
+from tests.log.test_released import adopted, read, unpack
 from tests.support import wait_until
 from tests.support.deployment import deployment
 
@@ -57,7 +57,9 @@ def replayed(log: Path, last_step: int, checkpoint: dict | None = None, **option
 
 def go_on(start_cluster, saved: Path, checkpoint: str, folder: str = "run", ranks: int = 2):
     command = [sys.executable, tidal.__file__, saved, checkpoint]
-    return start_cluster(saved / folder, nodes=1, ranks=ranks, mpi=True, command=command, resume=True, budget=1.0)
+    return start_cluster(
+        adopted(saved / folder), nodes=1, ranks=ranks, mpi=True, command=command, resume=True, budget=1.0
+    )
 
 
 @pytest.mark.parametrize("checkpoint", CHECKPOINTS)
@@ -71,7 +73,7 @@ def test_a_replay_ends_in_the_state_that_the_run_ended_in(saved, checkpoint, exp
 
 
 def test_its_past_reads_as_the_release_read_it(saved, start_cluster):
-    with start_cluster(saved / "run", nodes=1, ranks=2, saltmarsh=None, resume=True, wait=False).connect(
+    with start_cluster(adopted(saved / "run"), nodes=1, ranks=2, saltmarsh=None, resume=True, wait=False).connect(
         timeout=60
     ) as run:
         check_past(saved, run)
@@ -89,7 +91,7 @@ def test_a_backup_restores_its_past_and_its_checkpoints_tracks(saved, tmp_path, 
     last, backup = state_in(saved / "closed2.json"), saved / "backup"
     with deployment(tmp_path) as site:
         if made_by == "this code":
-            site.must("livesteer", "backup", backup := tmp_path / "backup", "--dir", saved / "run")
+            site.must("livesteer", "backup", backup := tmp_path / "backup", "--dir", adopted(saved / "run"))
         (saved / "run").rename(saved / "gone")
         # The unpacked folder is a copy, so nothing shows that the original never went on.
         site.init("--resume", "--from", backup, *["--accept-loss"] * (made_by == "this code"))

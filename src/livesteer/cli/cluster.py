@@ -99,6 +99,7 @@ def init(
     from livesteer.launch.moving import Move, check_none_runs, check_source_has_ended, laid_out_after
     from livesteer.launch.restore import Remains, places_of_run
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
+    from livesteer.log.succession import end_log
 
     if source and not resume:
         raise UsageError("--from goes on with the backup's run, so give --resume too")
@@ -150,7 +151,7 @@ def init(
     if cluster.restore:
         keep_cluster_file(folder, cluster)
     if source and remains:
-        lines[:0] = [asyncio.run(home.leave_for(folder, *it)) for it in places if it[0] != folder]
+        lines[:0] = [asyncio.run(end_log(folder, *it)) for it in places if it[0] != folder]
         report_restore(source, folder, cluster, remains)
     click.echo("\n".join(lines))  # last, so that a closed pipe leaves no half-made folder
 

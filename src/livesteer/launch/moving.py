@@ -27,7 +27,7 @@ import msgspec
 from msgspec.structs import replace
 
 from livesteer.launch.folder import write_json
-from livesteer.log import home, marks
+from livesteer.log import home, marks, succession
 from livesteer.log.carrying import end_of_file
 from livesteer.log.exporting import ask_gateways
 from livesteer.log.restoring import kept_clusters, restore_number
@@ -140,10 +140,13 @@ def laid_out_after(earlier: Iterable[Cluster], new: Cluster) -> Cluster:
 
 def adopt_log(folder: Path, cluster: Cluster, data: Path | None) -> str:
     """Makes a lone gateway's log here the home. Returns what to tell the operator, if anything has changed."""
+    if cluster.log.endpoints:
+        asyncio.run(succession.reopen_etcd(folder, cluster))
+        return ""
     log, mark = home.log_of(folder, cluster, data), marks.mark_in(folder, cluster.log_id, 0)
     with suppress(UsageError):
         home.check_is_newest(folder, cluster, data=data)
-        if cluster.log.endpoints or not (home.has_moved(log, cluster) or home.is_copy(folder, cluster, data and log)):
+        if not (home.has_moved(log, cluster) or home.is_copy(folder, cluster, data and log)):
             return ""
     if asyncio.run(ask_gateways(cluster, [mark]))[0] is not None:
         raise UsageError(f"the run's gateway is serving at {cluster.gateways[0].tree}, so there is nothing to adopt")

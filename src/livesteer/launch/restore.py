@@ -27,7 +27,7 @@ def places_of_run(backup: Path, folder: Path, old: Cluster | None) -> list[Place
     places = [(folder, old)] if old else []
     if (source := source_of(backup)) and not (old and (old.run_id != source[1].run_id or folder.samefile(source[0]))):
         places.insert(0, source)
-    for original in [home.folder_of_home(*it) for it in places if home.is_copy(*it)]:
+    for original in [home.folder_of_home(*it) for it in places if home.is_copy(*it) or home.restored_into(*it)]:
         if original and not any(original.samefile(it) for it, _ in places):
             places.insert(0, (original, load_cluster(original)))
     return places

@@ -6,6 +6,7 @@ r/POSITION             a recent record
 p/LAST                 a pack: older records up to LAST, compressed together so that etcd holds few keys, and
                        then their chain, its length, and a checksum of it all
 s/POSITION/COUNT/PART  the parts of a snapshot
+ended                  why nothing may be appended, once a restore has succeeded this log
 closed                 present while the run's own members have too few voters; nothing is read or written
 closed/leaving         the last of those members to be removed
 closed/places          their addresses, once one has been replaced
@@ -14,6 +15,7 @@ closed/places          their addresses, once one has been replaced
 from __future__ import annotations
 
 import asyncio
+import os
 import zlib
 from contextlib import suppress
 from typing import Any
@@ -106,7 +108,7 @@ class EtcdStore(Store):
         self.etcd, self._reads_if_closed = etcd, reads_if_closed
         self._prefix, self._closed = key_prefix(log_id), closed_key(log_id)
         self.is_audited = etcd.is_own
-        self._head = self._prefix + b"head"
+        self._head, self._ended = self._prefix + b"head", self._prefix + b"ended"
         self._pack: tuple[int, list[bytes]] = (0, [])  # the one read last: its first position, and its records
         self._loose_max = LOOSE_READ_MAX  # as many as should fit in an answer, to judge by the last
         self._watcher: asyncio.Task[None] | None = None
@@ -120,7 +122,15 @@ class EtcdStore(Store):
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
         writes = [put(self._key(b"r", position), record), put(self._head, b"%d %s" % (position, tag_of(record)))]
         answer = await self._transact_or_read(position, LOOSE_READ_MAX, writes, self._follows(position, link))
-        return [record] if answer.succeeded else self._found(answer, position, READ_RECORDS_MAX)
+        if found := [record] if answer.succeeded else self._found(answer, position, READ_RECORDS_MAX):
+            return found
+        if ended := await self._get(self._ended):
+            raise Damaged(ended[0].value.decode(errors="replace"))
+        return []
+
+    async def set_end(self, why: str) -> None:
+        """Appends fail with this reason, until it is set to nothing."""
+        await self.etcd.transact([put(self._ended, os.fsencode(why)) if why else delete(self._ended)])
 
     async def extend(self, source: Store, position: int, link: bytes, end: int) -> bool:
         """Copies records from `position` to `end`, in packs. False if the log doesn't end where it was thought to."""
@@ -151,7 +161,7 @@ class EtcdStore(Store):
 
     def _follows(self, position: int, link: bytes) -> list[Any]:
         follows = holds(self._head, b"%d %s" % (position - 1, link)) if position > 1 else absent(self._head)
-        return [follows, absent(self._closed)]
+        return [follows, absent(self._closed), absent(self._ended)]
 
     async def last_position(self) -> int:
         head = await self._get(self._head)

@@ -88,6 +88,8 @@ async def export_run(
         is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
         if doubts_copy and not is_wanted and (theirs := twins.marks_of_twins(Path(folder), cluster)):
             await chain.check_marks(store, marks.read_marks(theirs), etcd_name(cluster))
+        if doubts_copy and not is_wanted and cluster.log.endpoints:
+            home.check_is_newest(Path(folder), cluster)
         if source.acked is None and not is_wanted:
             source = _held_against_home(source, Path(folder), cluster, doubts_copy)
             homes[:0] = source.at_home

@@ -5,11 +5,11 @@
    that file's owner lock, so a gateway that still has the old file acks nothing more. The old file is then a copy.
 3. `replace` and `init --resume` name the next gateway's host in the home. That hands the log to one folder, which has
    the same path on that host. Until its gateway starts, nobody knows where it runs, so no file counts as the home.
-4. A restore into another folder names that folder in each old log that it can reach.
+4. A restore into another folder names that folder in each old log that it can reach. For etcd, see succession.py.
 5. In every other case in which the home can't be reached, a person must say `livesteer adopt`.
 
-A log of formats 1 to 5 names no home. Its mark says where it was last written, and that place is heeded if it can be
-read. A log that nobody has written yet belongs to the folder that `init` wrote. journal/one-home.md gives the reasons.
+A log of formats 1 to 5 names no home. Its mark says where it was last written, and that place counts as its home.
+A log that nobody has written yet belongs to the folder that `init` wrote. journal/one-home.md gives the reasons.
 """
 
 from __future__ import annotations
@@ -150,8 +150,7 @@ def find(log: Path, folder: Path, cluster: Cluster) -> Found:
         other = _read(path) if os.path.exists(path) or is_yet_to_begin else None
         if not other or path in [it.path for it in way]:
             only_data_moved = is_marked and home.folder.is_at(folder)  # Those marks show whether this file is behind.
-            is_of_old_format = own.home and not way[-1].stored
-            state = Is.HOME if only_data_moved or is_of_old_format else Is.UNKNOWN
+            state = Is.HOME if only_data_moved else Is.UNKNOWN
             break
         way.append(other)
         state = Is.HOME if other.home else Is.LEVEL
@@ -237,15 +236,31 @@ def holds_end(folder: Path, cluster: Cluster) -> bool:
 
 def restored_into(folder: Path, cluster: Cluster) -> Path | None:
     """The other folder whose restore has ended this log. No other home has its data at the top of its folder."""
-    home = None if cluster.log.endpoints else find(log_of(folder, cluster), folder, cluster).home
+    if cluster.log.endpoints:
+        for note in restore_notes(folder, cluster):
+            with suppress(OSError):
+                return Path(os.fsdecode(note.read_bytes()))
+        return None
+    home = find(log_of(folder, cluster), folder, cluster).home
     return home.folder.path if home and home.data == home.folder else None
+
+
+def restore_notes(folder: Path, cluster: Cluster) -> list[Path]:
+    """Where a restore may have noted the end of a log in etcd: in this folder, and in those that it was copied from."""
+    marked = [it.data_root.parent for it in marks.read_marks(marks.marks_in(folder, cluster)).values()]
+    folders = [folder, Path(cluster.written_in.partition(":")[2] or folder), *marked]
+    return [marks.mark_in(it, cluster.log_id, 0).with_name(f"{cluster.log_id}-restored-into") for it in folders]
+
+
+def why_ended(restored: Path) -> str:
+    return f"the run was restored into {restored}. Go on there, or move that folder away and run `livesteer adopt` here"
 
 
 def folder_of_home(folder: Path, cluster: Cluster) -> Path | None:
     """The folder in which the run last went on, if that is another one, can be read, and still holds the run."""
     home = None if cluster.log.endpoints else find(log_of(folder, cluster), folder, cluster).home
     marked = {it.data_root.parent for it in marks.read_marks(marks.marks_in(folder, cluster)).values()}
-    others = [home.folder.path] if home else sorted(marked)
+    others = [home.folder.path] if home else [*filter(None, [restored_into(folder, cluster)]), *sorted(marked)]
     return next((it for it in others if cluster_in(it, cluster) and not it.samefile(folder)), None)
 
 
@@ -267,6 +282,8 @@ def check_is_newest(folder: Path, cluster: Cluster, doubts_unused: bool = True, 
     One that gives the gateway another host `doubts_unused`: if none has started here, it may have run in a copy.
     """
     if cluster.log.endpoints:
+        if later := restored_into(folder, cluster):
+            raise UsageError(why_ended(later))
         return
     found = find(log := log_of(folder, cluster, data), folder, cluster)
     if found.state in (Is.BEHIND, Is.UNKNOWN):
@@ -351,17 +368,17 @@ async def hand_on(folder: Path, cluster: Cluster, heir: int) -> None:
                 await take_over(store, folder, cluster, heir)
 
 
-async def leave_for(restored: Path, folder: Path, cluster: Cluster) -> str:
-    """Takes this folder's log from it, since a restore has begun another. Returns what to tell the operator."""
+async def leave_for(restored: Path, folder: Path, cluster: Cluster) -> bool:
+    """Takes this folder's SQLite log from it, since a restore has begun another. False if it can't be reached."""
     log, place = log_of(folder, cluster), Place.of(restored)
-    is_in_reach = not cluster.log.endpoints and (os.path.exists(log) or not _marked_logs(folder, cluster))
+    is_in_reach = os.path.exists(log) or not _marked_logs(folder, cluster)
     with suppress(SteeringError, OSError):
         if is_in_reach and (old := _read(log.resolve())):
             is_last = log.exists() and holds_end(folder, cluster)
             home = Home(place, place, ended_in=Place.of(old.path.parent) if is_last else None)
             await _hand_over(old, folder, msgspec.msgpack.encode(home), cluster)
-            return f"{folder} takes no more commands. To go back, remove {restored}, and run `livesteer adopt` there."
-    return f"Don't start the run in {folder} again. Its log can't be told of this restore."
+            return True
+    return False
 
 
 async def adopt(log: Path, folder: Path, cluster: Cluster) -> None:

@@ -93,6 +93,8 @@ async def open_log(
     is_marked = run_folder or cluster.log.peers  # The run's own members rely on every gateway's marks.
     kept = [marks.mark_in(run_folder or Path(folder), cluster.log_id, gateway_index)] if is_marked else []
     heeded = marks_in(run_folder, cluster) if run_folder else []
+    if run_folder and cluster.log.endpoints and (later := home.restored_into(run_folder, cluster)):
+        raise Damaged(home.why_ended(later))
     if run_folder:
         twins.introduce(run_folder, cluster)
         heeded += twins.marks_of_twins(run_folder, cluster)
