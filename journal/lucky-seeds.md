@@ -64,4 +64,4 @@ Any change to a message's length can still make one of the other seeds fail, wit
 ## Two more tests that depended on luck
 
 - `test_seeds.py` demanded that one of the first 25 forking seeds have a checkpoint refused. 13 of 150 seeds do, at f1502234 and now, but the first of them moved from the 23rd to the 26th. The test now demands that same rate, 6 in 150, and checks each trial's promises too.
-- The expected failure of bug 309 passed twice on a busy machine. The hang needs rank 0 to leave MPI before the others come, and they slept only 20 ms for that. At the step that matters they now wait for it, for up to 2 s. That was not the whole cause, which is unknown, since it then passed once more. That case must now get through six runs to pass. No second model has checked this last change.
+- The expected failure of bug 309 passed twice on a busy machine. The hang needs rank 0 to leave MPI before the others come, and they slept only 20 ms for that. At the step that matters they now wait for it, for up to 2 s. That was not the whole cause, which is unknown, since it then passed once more. That case must now get through six runs to pass. [A second model has checked this](review-testers-changes.md#a-third-review).

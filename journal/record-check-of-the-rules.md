@@ -20,5 +20,18 @@ It stayed `rejected`, as the log had it, and the forcing went on. The checker's 
 A small script of those three commands gives the same result at f1502234, so the rules did not cause it. The history is true to what ran: in a copy of the checker that lets a logged rejection stand, that record has no violation.
 No second model has checked that copy.
 
-It may still surprise somebody who asked for the forcing to end, and its `error` is no longer true. It was found too late to change, and has no test. The manual now states it.
-The cure is either to try such a `cancel` anew after a skip, or to make a branch the only way to change the past.
+It may still surprise somebody who asked for the forcing to end, and its `error` is no longer true.
+
+## The rule that ended it
+
+After a skip, the ranks try a rejection anew if it rested on what other entries had left in force: a `cancel` or a `forget` that found nothing, or a name that was taken. Like any changed outcome, it needs `revise`, and the attempt stops and names it otherwise.
+
+| Option, weighed on paper | Verdict |
+|---|---|
+| Try every rejection anew | No. Somebody whose write a check has rejected sends a corrected one, and both would apply. The budget's refusals also depend on the machine's speed |
+| Try it anew only if `revise` names it | No. A plain `skip` would still leave the forcing on in silence, and every attempt of an old branch would change its past |
+| Go by the entry's format | No. A new branch of an older run would keep the fault |
+| The log notes the lowest skip that was made in format 6, and rejections after it are tried anew | Chosen. Skips of earlier releases repeat as they ran |
+
+The gateway's list of records also had to be read again when an outcome is revised, which happens later than the skip that causes it.
+The six tests of `tests/races/test_rejections_after_skips.py` failed without the rule. Seed 7701 was not run again.

@@ -11,7 +11,7 @@ A model that had not written the changes made these verdicts, so they are model-
 | `gateway/test_command_backlog.py` | `per_step` has gone, so a reaction of 80 ms keeps commands to one a step | The budget then held the burst back by itself. With the limit on open commands removed, the old test failed with 900 acks, and the new one passed with 136 | A third case has the command timed as free first. It gets 168 to 175 acks under the same bound of 200, and 900 without the limit |
 
 For that trial, the allowances for a solver with no `last` moved from `test_abacus.py` into `check_by_contract`, in `faults/abacus/checks.py`. Their logic is the same, and other solvers get none.
-The reviewer wrote these two repairs, which [another model checked](#a-second-review). It also wrote [the tests of a dip in the rate](dip-in-the-rate.md), and no other model has checked those.
+The reviewer wrote these two repairs, which [another model checked](#a-second-review). It also wrote [the tests of a dip in the rate](dip-in-the-rate.md), which [another model has since checked](#a-third-review).
 
 ## The other changes by testers
 
@@ -80,3 +80,13 @@ Both forms ask for one seed in 25. If seeds are independent, the new form is lik
 | 2% | 60% | 92% |
 
 The new form runs 98 seeds today, and took 200 s on a core that it shared for most of that time.
+
+## A third review
+
+A model that wrote none of these checked them. None had to be restored.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `test_clocks_apart.py` runs the case of bug 309 six times (12689f9c) | As strict | Read only. The eight other cases, the limit of 20 s and the assertions are the same. The ninth must now pass six times to count as mended, and any of the six can show the hang |
+| The two tests of a dip in `test_held_back.py` (4ecd9636) | New, and they replace nothing | Without the allowance for a dip, the short dip fails. With no refusal at once, the lasting one fails. Without keeping a job's pace, the test of one charge fails |
+| `test_every_reader_sees_what_the_solver_had`, which showed the dip | Unchanged | Its file is the same as at f1502234 |
