@@ -14,6 +14,8 @@ typedef struct {
     Array starts, bounds[2];
     PyObject *given;
     bool unbounded[2];
+    int64_t alike_rows; /* of a stack that is known to fit every patch, whose first row has the cells `alike` */
+    Cells alike;
 } Storage;
 
 struct Field {
@@ -201,10 +203,8 @@ static int open_listed(Field *field, Storage *storage, const Patch *patch) {
     return status;
 }
 
-/* The cells are good until the mesh is closed, since that holds the array or the list that they are in. */
-int field_cells(Field *field, const Patch *patch, Cells *cells) {
+__attribute__((noinline)) static int find_cells(Field *field, Storage *storage, const Patch *patch, Cells *cells) {
     const Table *table = field->mesh->table;
-    Storage *storage = &field->parts[patch->part];
     if (storage->form == UNOPENED && open_storage(field, patch->part)) return -1;
     if (storage->form == FLAT) return flat_cells(field, storage, patch, cells);
     if (storage->form == REMOTE) return usage_error("this view can't read a field of %U on a device", table->name);
@@ -226,6 +226,18 @@ int field_cells(Field *field, const Patch *patch, Cells *cells) {
         cells->stride[axis] = view->strides[view->ndim - 1 - axis];
         cells->base += table->ghosts[axis] * cells->stride[axis];
     }
+    if (stacked && table->sides[0]) {
+        storage->alike_rows = view->shape[0], storage->alike = *cells;
+        storage->alike.base -= patch->row * view->strides[0];
+    }
+    return 0;
+}
+
+/* The cells are good until the mesh is closed, since that holds the array or the list that they are in. */
+int field_cells(Field *field, const Patch *patch, Cells *cells) {
+    Storage *storage = &field->parts[patch->part];
+    if (patch->row >= storage->alike_rows) return find_cells(field, storage, patch, cells);
+    *cells = storage->alike, cells->base += patch->row * storage->array.view.strides[0];
     return 0;
 }
 

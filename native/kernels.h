@@ -178,6 +178,7 @@ typedef struct {
     Box *groups;
     Owner *owners;
     PyObject *name, *grid_owner;
+    int64_t sides[3]; /* in cells, if all patches have the same; otherwise the first is 0 */
 } Table;
 
 const Grid *grid_of(PyObject *capsule);

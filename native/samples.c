@@ -20,9 +20,8 @@
 typedef struct {
     int axis;
     int32_t count, first, end; /* all the samples, and those in the domain */
-    int64_t *cells;            /* the finest cell of each, or NULL for a line */
-    double start, pace;        /* where sample 0 is, in finest cells, and samples to a cell; both roughly */
-    bool stretched;            /* so that those two mean nothing */
+    int64_t *cells;            /* the finest cell of each, never falling, between two that are outside; or NULL */
+    double start, pace;        /* where sample 0 is, in finest cells, and samples to a cell; both only for guesses */
 } Axis;
 
 /* What one patch holds. */
@@ -114,16 +113,19 @@ INLINE void put_run(Conveyor *conveyor, Run run) {
     conveyor->runs[conveyor->put++ % RUNS_AHEAD] = run;
 }
 
+/* Into the second cache only, which can await more lines at once than the first. */
+INLINE void ask_for(const char *at) { __builtin_prefetch(at, 0, 2); }
+
 INLINE void put_cell(Conveyor *conveyor, const char *from, Kind kind, char *to) {
     static const int64_t here = 0;
-    __builtin_prefetch(from);
+    ask_for(from);
     put_run(conveyor, (Run){from, to, &here, 1, kind});
 }
 
 /* Asks for the lines that hold these bytes. Rows of one length take as many turns of the loop, wherever they begin. */
 INLINE void announce(const char *first, int64_t size) {
-    for (int64_t at = 0; at < size; at += LINE_BYTES) __builtin_prefetch(first + at);
-    __builtin_prefetch(first + size - 1);
+    for (int64_t at = 0; at < size; at += LINE_BYTES) ask_for(first + at);
+    ask_for(first + size - 1);
 }
 
 INLINE const Table *table_for(const Mesh *mesh, Question *question) {
@@ -276,21 +278,25 @@ static int read_columns(Sampling *sampling, size_t count) {
 }
 
 typedef struct {
-    Box box;
-    int32_t level;
-    size_t end; /* after its last item */
+    int32_t first[2], end[2], level;
+    size_t items; /* up to its last */
 } Rectangle;
+
+INLINE bool absorb(Rectangle *into, const Rectangle *next) {
+    int along = into->first[0] == next->first[0], other = !along;
+    if (into->level != next->level || into->first[other] != next->first[other] || into->end[other] != next->end[other])
+        return false;
+    if (into->end[along] == next->first[along]) return into->end[along] = next->end[along], true;
+    return into->first[along] == next->end[along] && (into->first[along] = next->first[along], true);
+}
 
 /* In a table that follows a space-filling curve, the last two often join again and again. */
 static size_t join_items(const Item *items, size_t count, Rectangle *joined) {
     size_t top = 0;
     for (size_t at = 0; at < count; at++) {
-        const Item *item = &items[at];
-        Box box = {{item->first[0], item->first[1], 0}, {item->end[0], item->end[1], 1}};
-        joined[top++] = (Rectangle){box, item->level, at + 1};
-        while (top > 1 && joined[top - 2].level == item->level &&
-               box_absorb(&joined[top - 2].box, &joined[top - 1].box))
-            joined[--top - 1].end = at + 1;
+        const Item *it = &items[at];
+        joined[top++] = (Rectangle){{it->first[0], it->first[1]}, {it->end[0], it->end[1]}, it->level, at + 1};
+        while (top > 1 && absorb(&joined[top - 2], &joined[top - 1])) joined[--top - 1].items = at + 1;
     }
     return top;
 }
@@ -302,12 +308,14 @@ static int add_part(Sampling *sampling, Output *out) {
     Rectangle *joined = scratch_take(&sampling->question->scratch, count, sizeof *joined);
     if (!joined) return -1;
     size_t blocks = join_items(items, count, joined), width = width_of(sampling->question->body.kind);
-    for (const Rectangle *it = joined; it < joined + blocks; values += volume(&it->box), it++)
-        for (; at < it->end; at++) {
-            Item *item = &items[at];
-            item->pitch = it->box.hi[0] - it->box.lo[0];
-            item->offset = values + (item->first[1] - it->box.lo[1]) * item->pitch + item->first[0] - it->box.lo[0];
+    for (const Rectangle *it = joined; it < joined + blocks; it++) {
+        int64_t pitch = it->end[0] - it->first[0];
+        for (Item *item = &items[at]; at < it->items; at++, item++) {
+            item->pitch = pitch;
+            item->offset = values + (item->first[1] - it->first[1]) * pitch + item->first[0] - it->first[0];
         }
+        values += pitch * (it->end[1] - it->first[1]);
+    }
     size_t size = sizeof(SamplesHead) + blocks * sizeof(Block) + (sampling->sources ? 0 : values * width);
     if (size > 1 << 27) return usage_error("the answer would take %zu bytes; ask for fewer samples", size);
     char *to = output_extend(out, size);
@@ -315,7 +323,7 @@ static int add_part(Sampling *sampling, Output *out) {
     int32_t rank = sampling->table->owners[items->patch->part].rank;
     to = mempcpy(to, &(SamplesHead){{size, SAMPLES}, blocks, rank}, sizeof(SamplesHead));
     for (const Rectangle *it = joined; it < joined + blocks; it++) {
-        Block block = {it->level, {it->box.lo[0], it->box.lo[1]}, {it->box.hi[0] - 1, it->box.hi[1] - 1}};
+        Block block = {it->level, {it->first[0], it->first[1]}, {it->end[0] - 1, it->end[1] - 1}};
         to = mempcpy(to, &block, sizeof block);
     }
     if (!sampling->sources) return read_values(sampling, values, to);
@@ -507,12 +515,10 @@ __attribute__((noinline)) static int32_t bisect_samples(const Axis *axis, int64_
 
 /* The first sample in the domain whose finest cell is this one or a later one. */
 INLINE int32_t sample_from(const Axis *axis, int64_t cell) {
-    if (axis->stretched) return bisect_samples(axis, cell);
-    double guess = (cell - axis->start) * axis->pace + 1;
-    int32_t at = guess >= axis->end ? axis->end : guess > axis->first ? (int32_t)guess : axis->first;
-    while (at > axis->first && axis->cells[at - 1] >= cell) at--;
-    while (at < axis->end && axis->cells[at] < cell) at++;
-    return at;
+    double guess = (cell - axis->start) * axis->pace + 1, first = axis->first, end = axis->end;
+    guess = guess > first ? guess : first;
+    int32_t at = guess < end ? guess : end;
+    return axis->cells[at - 1] < cell && axis->cells[at] >= cell ? at : bisect_samples(axis, cell);
 }
 
 /* Returns whether any sample is in the domain. */
@@ -521,18 +527,19 @@ static int lay_axes(const Grid *grid, Question *question, Axis axes[2]) {
     for (int side = 0; side < 2; side++) {
         Axis *axis = &axes[side];
         *axis = (Axis){body->axes[side], body->samples[side]};
-        if (!(axis->cells = scratch_take(&question->scratch, axis->count, sizeof(int64_t)))) return -1;
+        if (!(axis->cells = scratch_take(&question->scratch, axis->count + 2, sizeof(int64_t)))) return -1;
         double low = body->box[axis->axis], step = (body->box[axis->axis + 3] - low) / axis->count;
         if (!(step >= 0 && isfinite(step))) return malformed();
         int32_t count = axis->count, along = axis->axis;
-        int64_t *restrict cells = axis->cells;
-        for (int32_t at = 0; at < count; at++) cells[at] = cell_at(grid, along, low + (at + 0.5) * step);
+        int64_t *restrict cells = ++axis->cells;
+        cells[-1] = -1, cells[count] = grid->count[along];
+        for (int64_t at = 0, cell = -1; at < count; at++)
+            cells[at] = cell = most(cell, cell_at(grid, along, low + (at + 0.5) * step));
         while (axis->first < count && cells[axis->first] < 0) axis->first++;
         for (axis->end = count; axis->end && cells[axis->end - 1] == grid->count[along];) axis->end--;
         if (axis->first >= axis->end) return 0;
         axis->start = (low + step / 2 - grid->low[along]) * grid->density[along];
         axis->pace = 1 / (step * grid->density[along]);
-        axis->stretched = grid->level->marks[along];
     }
     return 1;
 }
@@ -552,7 +559,7 @@ INLINE int64_t slot_cell(const Axis *axis, const Level *level, int64_t first, in
 /* Where one patch's slots are along one axis of a window. */
 typedef struct {
     const int64_t *cells; /* NULL if the slots are the level's cells */
-    int64_t lo, scale, last, stride;
+    int64_t lo, scale, stride;
     int shift, halved, staggered;
 } Ruler;
 
@@ -564,18 +571,16 @@ INLINE Ruler ruler_of(const Sampling *sampling, const Patch *patch, const Cells 
     return (Ruler){origin < 0 ? sampling->axes[side].cells : NULL,
                    origin < 0 ? lo : coarsen(level, axis, lo) - origin,
                    level->scale[axis],
-                   patch_size(grid, patch, axis) - 1,
                    cells->stride[axis],
                    level->shift[axis],
                    has_axis(halved, axis),
                    has_axis(cells->stagger, axis)};
 }
 
-/* In bytes from the patch's first cell. */
+/* In bytes from the patch's first cell. An item's slots lie in its patch, since the samples' cells never fall. */
 INLINE int64_t slot_offset(Ruler ruler, int32_t slot) {
     int64_t cell = (ruler.cells ? ruler.cells[slot] : slot) - ruler.lo;
     if (ruler.cells) cell = ruler.shift >= 0 ? cell >> ruler.shift : cell / ruler.scale;
-    cell = least(most(cell, 0), ruler.last);
     return (ruler.halved ? (cell + ruler.staggered) >> 1 : cell) * ruler.stride;
 }
 
@@ -586,7 +591,8 @@ INLINE void read_slots(const Sampling *sampling, const Item *item, const Cells *
     int through = 3 - sampling->axes[0].axis - sampling->axes[1].axis;
     int64_t depth = sampling->question->body.reach.lo[through], width = width_of(conveyor->kind);
     int32_t first = item->first[0], count = item->end[0] - first;
-    const char *plane = cells->base + offset_of(sampling->table->grid, patch, cells, through, depth);
+    const char *plane = cells->base;
+    if (cells->stride[through]) plane += offset_of(sampling->table->grid, patch, cells, through, depth);
     int64_t *offsets = NULL, low = 0, span = count * width;
     if (!across.cells && !across.halved && cells->kind == conveyor->kind && across.stride == width) {
         plane += slot_offset(across, first);
@@ -602,7 +608,7 @@ INLINE void read_slots(const Sampling *sampling, const Item *item, const Cells *
     for (int32_t slot = item->first[1], end = item->end[1]; slot < end; slot++, to += pitch) {
         const char *row = plane + slot_offset(up, slot);
         if (apart && kind != KINDS)
-            for (int32_t at = 0; at < apart; at++) __builtin_prefetch(row + offsets[at]);
+            for (int32_t at = 0; at < apart; at++) ask_for(row + offsets[at]);
         else if (kind != KINDS)
             announce(row + low, least(span, ANNOUNCED_BYTES_MAX));
         announce(to, least(count * width, ANNOUNCED_BYTES_MAX));
@@ -618,7 +624,7 @@ static void read_halves(const Sampling *sampling, const Item *item, const Cells 
     read_slots(sampling, item, cells, conveyor, to, sampling->table->grid->halved);
 }
 
-static int add_rectangle(Sampling *sampling, const Patch *patch) {
+INLINE int add_rectangle(Sampling *sampling, const Patch *patch) {
     const Grid *grid = sampling->table->grid;
     const Level *level = &grid->level[patch->level];
     Item item = {patch, NULL, shared_level(grid, sampling->question, patch)};

@@ -154,6 +154,8 @@ INLINE const char *add_patch(Table *table, const Array *columns, int64_t at, int
             if (size[axis] > INT32_MAX || tiles > INT32_MAX - table->tiles) return "is too large";
         }
     }
+    if (!table->count) memcpy(table->sides, size, sizeof size);
+    if (size[0] != table->sides[0] || size[1] != table->sides[1] || size[2] != table->sides[2]) table->sides[0] = 0;
     Box *group = &table->groups[table->count / GROUP];
     if (table->count % GROUP)
         enclose(group, &patch.box);
