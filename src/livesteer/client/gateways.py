@@ -302,7 +302,7 @@ class Gateways:
         self.dials += 1
 
     async def _dial(self, peer: Peer) -> None:
-        address, keys = peer.place
+        address, keys = peer.place.address, peer.place.keys.with_large_records()
         try:
             opened = await link.dial(address, _DECODER, partial(self._receive, peer), partial(self._lost, peer), keys)
         except ssl.SSLCertVerificationError as error:

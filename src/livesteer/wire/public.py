@@ -31,7 +31,7 @@ class PinnedKeys(Keys):
         self._pin, self.local_key = pin, pin.encode()
         self._large_records = large_records
 
-    def for_gathers(self) -> Keys:
+    def with_large_records(self) -> Keys:
         return PinnedKeys(self._pin, large_records=True)
 
     def client_tls(self, host: str) -> tuple[ssl.SSLContext, str]:

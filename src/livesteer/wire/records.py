@@ -1,4 +1,4 @@
-"""Large encrypted records, for the tree and for gathers between machines, after a TLS handshake.
+"""Large encrypted records, for the tree, Python clients and gathers between machines, after a TLS handshake.
 
 An agent encrypts every answer on its ranks' cores. Python's `ssl` does that 16 kB at a time, with three copies, and
 takes four times as long as one call of AES-GCM. So on these links TLS only proves who the two ends are, and carries one

@@ -45,8 +45,8 @@ class Keys:
 
     local_key: bytes | None = None  # names the Unix socket, if there is one
 
-    def for_gathers(self) -> Keys:
-        """A client's keys for a stream, which offer large records if they can."""
+    def with_large_records(self) -> Keys:
+        """A client's keys for a connection on which much comes back. They offer large records if they can."""
         return self
 
     def client_tls(self, host: str) -> tuple[ssl.SSLContext | None, str | None]:

@@ -141,7 +141,7 @@ class Remote:
         with contextlib.ExitStack() as stack:
             try:
                 patience_s = bulk.patience_s(READY_S, self._ready_s)
-                keys = place.keys.for_gathers() if isinstance(request, bulk.Read) else place.keys
+                keys = place.keys.with_large_records() if isinstance(request, bulk.Read) else place.keys
                 stream = stack.enter_context(secure.connect_blocking(keys, place.address, patience_s))
                 bulk.greet(stream, self._token, request)
                 bulk.expect(stream, bulk.Ready)
