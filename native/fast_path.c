@@ -1,4 +1,4 @@
-/* The base of agent/fast_path.py's Fast path, which says when a step is usual and sets all of the members. */
+/* The base of agent/fast_path.py's FastPath, which says when a step is usual and sets all of the members. */
 #include "lane.h"
 #include "sums.h"
 
@@ -9,6 +9,7 @@
 enum { BOUNDARY = -1, PERSISTENT = -2 }; /* as in wire/tree.py */
 enum { AHEAD_MAX = 8, AHEAD_BYTES_MAX = 1 << 20 }; /* as in agent/ranks.py */
 #define HOLES 11
+#define LOT_BYTES (256 << 10) /* So many stay in the core's cache while they are copied, sealed and sent. */
 
 typedef struct {
     PyObject ob_base;
@@ -16,7 +17,7 @@ typedef struct {
     double stages_until;
     long long attempt;
     char is_short, is_between_messages;
-    PyObject *rung, *outboxes, *template, *is_closing, *unsent_bytes; /* for the way up */
+    PyObject *rung, *outboxes, *template, *is_closing, *unsent_bytes, *between_lots; /* for the way up */
     double sends_until;
     long long bytes_max, boundaries, plain_socket;
     PyObject *clocks, *record, *words_by_core, *table; /* for the charge */
@@ -236,16 +237,20 @@ static int add_message(const Rounds *it, int64_t turn, Output *out, Output *loan
     return 0;
 }
 
-/* What the socket has not taken goes through the link, as a copy, since the ranks will write over their answers. */
-static void post_rest(const Rounds *it, const struct iovec *pieces, size_t count, size_t sent, size_t size) {
-    PyObject *rest = PyBytes_FromStringAndSize(NULL, size - sent);
-    char *to = rest ? PyBytes_AS_STRING(rest) : NULL;
-    for (const struct iovec *piece = pieces; to && piece < pieces + count; piece++) {
-        size_t gone = least(sent, piece->iov_len);
-        to = mempcpy(to, (char *)piece->iov_base + gone, piece->iov_len - gone);
-        sent -= gone;
+/* What the socket has not taken goes through the link, as copies, since the ranks will write over their answers. */
+static void post_rest(const Rounds *it, const struct iovec *piece, size_t sent, size_t size) {
+    for (size_t skipped = sent; sent < size && !PyErr_Occurred();) {
+        size_t room = least(size - sent, LOT_BYTES);
+        PyObject *lot = PyBytes_FromStringAndSize(NULL, room);
+        if (!lot) return;
+        for (size_t filled = 0, some; filled < room; filled += some, skipped += some) {
+            for (; skipped >= piece->iov_len; piece++) skipped -= piece->iov_len;
+            some = least(piece->iov_len - skipped, room - filled);
+            memcpy(PyBytes_AS_STRING(lot) + filled, (char *)piece->iov_base + skipped, some);
+        }
+        Py_XDECREF(PyObject_CallMethod(it->link, "send_bytes", "N", lot));
+        if ((sent += room) < size) called(it->between_lots);
     }
-    if (rest) Py_XDECREF(PyObject_CallMethod(it->link, "send_bytes", "N", rest));
 }
 
 static void send_messages(const Rounds *it, const Output *out, const Output *loans, double now) {
@@ -264,7 +269,7 @@ static void send_messages(const Rounds *it, const Output *out, const Output *loa
         set_member(it->link, NAME("sent_at"), PyFloat_FromDouble(now));
         add_to_member(it->link, NAME("sent_bytes"), sent);
     }
-    if ((size_t)sent < size) post_rest(it, pieces, count, sent, size);
+    post_rest(it, pieces, sent, size);
 }
 
 static int add_posted(const Rounds *it, Output *out, double now) {
@@ -345,7 +350,8 @@ static PyMemberDef members[] = {
     OWN(time, T_OBJECT), OWN(link, T_OBJECT), OWN(decode, T_OBJECT), OWN(batch_type, T_OBJECT), OWN(inbox, T_OBJECT),
     OWN(rings, T_OBJECT), OWN(stages_until, T_DOUBLE), OWN(attempt, T_LONGLONG), OWN(is_short, T_BYTE),
     OWN(is_between_messages, T_BOOL), OWN(rung, T_OBJECT), OWN(outboxes, T_OBJECT), OWN(template, T_OBJECT),
-    OWN(is_closing, T_OBJECT), OWN(unsent_bytes, T_OBJECT), OWN(sends_until, T_DOUBLE), OWN(bytes_max, T_LONGLONG),
+    OWN(is_closing, T_OBJECT), OWN(unsent_bytes, T_OBJECT), OWN(between_lots, T_OBJECT), OWN(sends_until, T_DOUBLE),
+    OWN(bytes_max, T_LONGLONG),
     OWN(boundaries, T_LONGLONG), OWN(plain_socket, T_LONGLONG), OWN(clocks, T_OBJECT), OWN(record, T_OBJECT),
     OWN(words_by_core, T_OBJECT), OWN(table, T_OBJECT), OWN(share, T_DOUBLE),
     {"_views", T_OBJECT, offsetof(Rounds, watched), READONLY}, {NULL},

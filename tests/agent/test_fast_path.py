@@ -106,6 +106,21 @@ async def test_it_sends_what_the_agent_would_have_even_if_the_socket_takes_only_
     assert post.node.board.cores[cores.QUERIES] == post.node.board.cores[cores.ELSEWHERE] > 0
 
 
+async def test_a_sealed_link_gets_large_answers_in_lots_between_which_the_agent_may_move(post, tmp_path):
+    twin, sent, sizes = Node(tmp_path / "twin"), [], [5000, 300_000, 17, 70_000]
+    twin.step = post.node.step
+    post.fast_path._plain_socket = -1
+    post.fast_path._between_lots = lambda: sent.append(post.link.sent_bytes) or 0.0
+    post.node.answer(sizes)
+    twin.answer(sizes)
+    post.fast_path.hear(post.bell)
+    for box in post.node.boxes:
+        box.memory[8192:] = bytes(len(box.memory) - 8192)
+    for expected in twin.ranks.take_answers():
+        assert contents(await post.above.get()) == contents(expected)
+    assert sent == list(range(256 << 10, post.link.sent_bytes, 256 << 10)) and len(sent) == 8
+
+
 @pytest.mark.parametrize("lead", [1, 3])
 async def test_a_rank_that_stays_ahead_has_its_answers_sent_with_the_others_and_its_outbox_stays_small(
     post, tmp_path, lead

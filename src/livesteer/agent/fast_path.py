@@ -31,6 +31,7 @@ from livesteer.wire.link import Link
 
 _READ_BYTES = 128 << 10
 _LOCAL_BYTES_MAX = 4 << 20  # Within a machine these take a millisecond, so nothing is gained by portions.
+_WHOLES_A_GATEWAY, _WHOLES_MAX = 2, 8  # Cutting answers into portions takes the agent a third longer, so it can wait.
 _STAGING_S, _SHORT_STAGING_S = 4.0, 0.25  # Then the agent takes a batch itself, and renews the signals that it implies.
 _REPORTED = (control.NEWEST, control.HAVE, control.APPLIED, control.ENDED, control.PAUSED)
 _HOLE = os.urandom(16)
@@ -50,6 +51,7 @@ class FastPath(Rounds):
         self._ranks = ranks
         self._meter = meter
         self._rung = rung
+        self._between_lots = meter.charge  # This may move the agent, so that no one core pays for all of the bytes.
         self._time = asyncio.get_running_loop().time
         self._clocks = vars(clock)
         self._batch_type = tree.Batch
@@ -68,7 +70,8 @@ class FastPath(Rounds):
         self._decode = link.decode
         self._is_between_messages = False
         self._plain_socket = stream.fileno() if stream else -1
-        self._bytes_max = _LOCAL_BYTES_MAX if stream else portions.WHOLE_BYTES_MAX
+        wholes = min(_WHOLES_A_GATEWAY * self._ranks.gateways, _WHOLES_MAX)
+        self._bytes_max = _LOCAL_BYTES_MAX if stream else wholes * portions.WHOLE_BYTES_MAX
         self._is_closing = transport.is_closing
         self._unsent_bytes = transport.get_write_buffer_size
         transport.set_protocol(_Intake(self, link))

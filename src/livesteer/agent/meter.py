@@ -147,5 +147,5 @@ class Meter:
         waits = [(it.ints[outbox.CORE], it.ints[outbox.SLACK_US] / 1e6) for it in list(self._ranks.outboxes.values())]
         self._ranks_cores = frozenset([core for core, _ in waits])
         if slack := self._slack:
-            slack.hear([] if self._crowded else waits, step_s)
+            slack.hear(waits, step_s)
             self.spares_halos = step_s > _HALO_STEP_S_MIN and not self._crowded

@@ -39,7 +39,7 @@ class NodeRanks:
         self.outboxes: dict[int, Outbox] = {}  # Each rank has one.
         self.attempt = 0
         self._folder = folder
-        self._gateways = gateways
+        self.gateways = gateways
         self._catalogue = Catalogue()
         self._catalogue_word = 0
         self._before = Catalogue()  # The last that was read, in any attempt.
@@ -62,7 +62,7 @@ class NodeRanks:
             with contextlib.suppress(OSError, ValueError):  # The rank may have had no room for its outbox yet.
                 if reader.rank not in self.outboxes:
                     box = Outbox(self._folder, attempt, reader.rank, create=False)
-                    self.board = self.board or Board(self._folder, attempt, self._gateways)
+                    self.board = self.board or Board(self._folder, attempt, self.gateways)
                     self.outboxes[reader.rank] = box
         if self.board and len(self.outboxes) > known:
             for place, rank in enumerate(sorted(self.outboxes)[: board.RANKS_MAX]):

@@ -3,7 +3,7 @@
 All ranks but the slowest wait in the reduction, and mostly the same ones from step to step. That wait is their core's
 slack, and what the agent takes within it delays nobody. So it runs on the core that has most slack left in this
 step, and so takes a little from each in turn, since the step waits only for the core that is furthest overdrawn.
-Where ranks share cores, it sends while they swap halos, and no core has slack for that.
+Where ranks share a core, its slack is that of the one that waits least.
 
 A transfer wants far more than the slack, so its threads take the same from every core that has ranks.
 """
