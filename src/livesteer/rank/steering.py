@@ -258,6 +258,32 @@ class Steering:
         """Give back an array from `empty` or `share`. It is reused only when no kept frame names it."""
         self._publisher.release(array)
 
+    def on_access(self, update: Callable[[], object]) -> Callable[[], object]:
+        """Have `update` set the layouts and rows, at a boundary that is about to use the objects, and at no other.
+
+        It must not communicate. Its time counts against the budget.
+        """
+        self._boundary.on_access = update
+        return update
+
+    def end_step(
+        self, step: int, time: float, propose: Callable[[], Any] | None = None, *, last: bool = False
+    ) -> tuple[Any, frozenset[str]]:
+        """Apply commands, reduce what `propose` returns, and show the step. Collective."""
+        if propose is None:
+            effects = self.apply(step, time, last=last)
+            self.publish(step, time)
+            return None, effects | {"last"} if last else effects
+        if not callable(propose):
+            raise UsageError("end_step takes a function that returns the value, such as lambda: dt")
+        last = self.agree(-float(bool(last))) < 0
+        effects = self.apply(step, time, last=last)
+        given = np.array(propose(), np.float64)
+        self._comm.minimum(votes := np.append(np.nan_to_num(given, True, 0, np.inf, -np.inf), given == given))
+        least = np.where(votes[given.size :], votes[: given.size], np.nan)
+        self.publish(step, time)
+        return least if given.ndim else float(least[0]), effects | {"last"} if last else effects
+
     def agree(self, value: float) -> float:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
         if self._commands.applying:

@@ -69,6 +69,7 @@ class Boundary:
         *("_passed_before", "_passed_word", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
         *("_sensor", "_settled", "_skips", "_steps", "_stood_at", "_unfinished", "_untimed", "_voted", "_voter"),
         *("_words", "_writer", "accounts", "before_paused_frame", "_excused", "_lazy", "_refreshes", "looking"),
+        "on_access",
     )
 
     def __init__(
@@ -123,6 +124,8 @@ class Boundary:
         self._voted = False  # True if a ballot has been counted.
 
         self.before_paused_frame: Callable[[], object] = bool  # A pause has no other place to update parameters.
+
+        self.on_access: Callable[[], object] = bool
 
         # What is due, as the last ballot settled.
         self._last_due = self._ledger.applied
@@ -188,6 +191,8 @@ class Boundary:
         self._reduces = self._agreed
         self._deferring = waits = self._reopened and self._keeps_its_word()
         alone = not (self._agreed or self._skips) and self._vote_alone(step)
+        if last or self.looking:
+            self.on_access()
         began = clock.now_s()
         if self._skips:
             self._skips -= 1
@@ -314,6 +319,7 @@ class Boundary:
         self.catch_up()
         if not self._voter.parted:
             self._part(parting.CLOSING)
+        self.on_access()
         self._commands.close()
         if (publishing := self._publishing()) is Publishing.OPEN:  # The solver has left this step out too.
             self._duties.complete_checkpoint(is_published=False)

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import inspect
+from collections import deque
 from collections.abc import Callable, Sequence
+from functools import wraps
 from numbers import Real
 from typing import Any, ClassVar, NamedTuple, Protocol
 
@@ -104,6 +106,22 @@ class Steerable:
             return handler
 
         return declare if handler is None else declare(handler)
+
+    def request(
+        self, check: Callable[..., Any], *, name: str | None = None, effects: Sequence[str] = ()
+    ) -> deque[dict[str, Any]]:
+        """Declare a command that has a check and no handler. The arguments of each accepted call join the queue."""
+        queue: deque[dict[str, Any]] = deque()
+
+        @wraps(check)
+        def hand_over(target: Steerable, /, **arguments: Any) -> Any:
+            if callable(found := check(target, **arguments)):
+                return found()
+            queue.append(arguments)
+            return found
+
+        self.command(hand_over, name=name, effects=effects, check=check, cost_s=0)
+        return queue
 
     def view(self, name: str, path: str) -> None:
         """Declare a view by the import path of a `livesteer.View` subclass, which agents and gateways import."""
