@@ -126,7 +126,7 @@ def test_getting_pages_is_charged_in_full(marsh, monkeypatch, call):
 
     marsh.board.floats[board.WATCHED_UNTIL] = np.inf
     _, usual, _ = marsh.measure(steps=400)
-    marsh.steering._boundary._writer.pool._pins[:] = np.full(SLOTS, np.inf).data
+    marsh.steering._boundary.presenter._writer.pool._pins[:] = np.full(SLOTS, np.inf).data
     with monkeypatch.context() as slow:
         slow.setattr(Arena, "commit", commit)
         slow.setattr("livesteer.frames.pool.PINNED_MAX", SLOTS)

@@ -63,7 +63,7 @@ class Ranks:
         def run(rank):
             applier = self._steerings[rank]._commands._applier
             with applier._bindings:
-                applier.begin_batch(several=False)
+                applier.doubt_bindings()
                 result = applier.run(codec.decoder(Command).decode(body), (), rules)
             self._steerings[rank]._commands.failures.raise_held()
             return result

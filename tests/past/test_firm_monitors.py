@@ -14,7 +14,7 @@ from livesteer import Incomplete
 from livesteer.gateway.queries import Queries
 from livesteer.model.entries import ALARM, Command
 from livesteer.model.monitors import Monitor
-from livesteer.rank.boundary.boundary import Boundary
+from livesteer.rank.boundary.presenter import Presenter
 from livesteer.rank.monitors.stopping import too_expensive
 from livesteer.views import batch
 from tests.past import ponds
@@ -237,7 +237,7 @@ def test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_or
         if by_a_client:
             user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=10**6))
         world.expensive["upkeep"] = 0.04
-        with watch(Boundary, "_announce", before=lambda *_: ExpensivePond.spend("upkeep")):
+        with watch(Presenter, "_announce", before=lambda *_: ExpensivePond.spend("upkeep")):
             world.run(30)
         assert bool(alarms(user)[0].stopped_step) != by_a_client
 
@@ -250,7 +250,7 @@ def test_an_alarm_and_the_upkeep_that_a_client_causes_fit_the_budget_together():
         world.run(2)
         user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=10**6))
         world.expensive["upkeep"] = 0.04
-        with watch(Boundary, "_announce", before=lambda *_: ExpensivePond.spend("upkeep")):
+        with watch(Presenter, "_announce", before=lambda *_: ExpensivePond.spend("upkeep")):
             world.run(20)
             assert measure(world, 10).added < BUDGET
 

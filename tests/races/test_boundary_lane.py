@@ -84,7 +84,7 @@ def test_a_batch_that_reaches_a_node_late_is_never_answered_there_and_its_query_
 @pytest.mark.parametrize("lasting", [False, True])
 def test_a_rank_with_no_room_for_its_answers_says_so(start, monkeypatch, lasting):
     world, user = start(move_every=10**6)
-    box = world.job.ranks[1].steering._boundary._node.outbox
+    box = world.job.ranks[1].steering._boundary.presenter.node.outbox
     monkeypatch.setattr(box, "memory", box.memory[: outbox._HEAD_BYTES])
     monkeypatch.setattr(box, "grow", lambda size: None)
     asked = user.ask("sum", timeout_s=2)

@@ -120,7 +120,7 @@ def test_a_mistaken_subscription_is_refused_and_leaves_nothing(boot):
 
 
 def persistent_on(world):
-    return [bool(it.steering._boundary._node.persistent) for it in world.job.ranks]
+    return [bool(it.steering._boundary.presenter.node.persistent) for it in world.job.ranks]
 
 
 @pytest.mark.parametrize(
@@ -164,7 +164,7 @@ def test_gateways_keep_their_own_questions_persistent(boot):
     world.kill("gateway0")
     world.run(2 * tree.STANDS_S)
     assert [set(gaps(it[-70:])) for it in seen[1:]] == [{2}, {3}]
-    assert all([set(it.steering._boundary._node.persistent._sets) == {1, 2} for it in world.job.ranks])
+    assert all([set(it.steering._boundary.presenter.node.persistent._sets) == {1, 2} for it in world.job.ranks])
 
 
 @pytest.mark.parametrize("delay_s", [5e-4, 0.03])

@@ -108,7 +108,7 @@ def test_a_node_that_is_lost_while_the_others_copy_their_state_leaves_the_last_c
         halts = halted = False
 
         def _show(self):
-            if self.halts and self.steering._boundary._keeping is Frame.LASTING:
+            if self.halts and self.steering._boundary.presenter.keeping is Frame.LASTING:
                 self.halted = True
                 self.process.sleep(1000)
             super()._show()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from livesteer.rank.boundary.boundary import Boundary
+from livesteer.rank.boundary.presenter import Presenter
 from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.seams import watch
 from tests.simulator.test_budget import BUDGET
@@ -32,7 +32,7 @@ def test_four_builtin_writes_a_second_fit_the_budget_of_a_solver_with_no_reducti
 @pytest.mark.parametrize("gauge", [False, True])
 def test_short_steps_fit_the_budget(gauge):
     with CoreWorld(SHORT_STEPS, "", True, nodes=1, ranks_per_core=1) as world:
-        world.enter_context(watch(Boundary, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S)))
+        world.enter_context(watch(Presenter, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S)))
         world.boot()
         if gauge:
             place = {"field": "level", "at": (1, 0.5)}
@@ -43,7 +43,9 @@ def test_short_steps_fit_the_budget(gauge):
 
 def test_a_gauge_that_is_only_a_little_too_expensive_is_soon_held_to_the_budget():
     with CoreWorld(SHORT_STEPS, "", True, nodes=1, ranks_per_core=1) as world:
-        world.enter_context(watch(Boundary, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S / 2)))
+        world.enter_context(
+            watch(Presenter, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S / 2))
+        )
         world.boot()
         place = {"field": "level", "at": (1, 0.5)}
         world.user("ann").call(lambda run: done(run.record("gauge", "row", "probe", place)))
@@ -53,7 +55,7 @@ def test_a_gauge_that_is_only_a_little_too_expensive_is_soon_held_to_the_budget(
 @unmet("bug 942: a record runs ahead of the budget before it leaves steps out")
 def test_a_gauge_fits_the_budget_of_short_steps_from_the_start():
     with CoreWorld(SHORT_STEPS, "", True, nodes=1, ranks_per_core=1) as world:
-        world.enter_context(watch(Boundary, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S)))
+        world.enter_context(watch(Presenter, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S)))
         world.boot()
         place = {"field": "level", "at": (1, 0.5)}
         world.user("ann").call(lambda run: done(run.record("gauge", "row", "probe", place)))

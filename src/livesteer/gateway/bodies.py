@@ -110,7 +110,7 @@ class BodyEncoder:
         declared = spec.commands[call.command]
         traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "builtin": declared.builtin}
         traits |= {"blob": uploads[0], "more_blobs": tuple(uploads[1:])} if uploads else {}
-        traits["surveyed"] = reach.needs_survey(spec, call.command, args, uploads)
+        traits |= {"surveyed": reach.needs_survey(spec, call.command, args, uploads), "queued": declared.queued}
         command = Command(spec.key, call.command, args, **traits)
         return replace(command, units=units_of(spec, command))
 

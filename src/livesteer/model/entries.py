@@ -84,6 +84,7 @@ class Command(Struct, frozen=True, omit_defaults=True):
     format: int = 0  # in which it was logged, and whose rules it keeps; formats 1 to 3 don't say
     units: dict[str, str] = {}
     surveyed: bool = False  # it is rejected unless all of its input has somewhere to go, by `commands.reach`
+    queued: bool = False  # as it was declared; this decides only whether it may share a vote
 
     @property
     def kinds(self) -> frozenset[str]:

@@ -75,6 +75,7 @@ class CommandSpec(Struct, frozen=True):
     builtin: bool = msgspec.field(default=False, name="stock")
     doc: str = ""
     cost_s: float | None = None  # The solver says that one call takes so long, with its reactions.
+    queued: bool = False  # True if it has a check and no handler, so that its calls are handed to the solver.
 
 
 class ViewSpec(Struct, frozen=True):

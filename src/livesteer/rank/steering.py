@@ -1,4 +1,4 @@
-"""What a simulation calls once it has attached: `agree`, `apply` and `publish` at each boundary, then `close`."""
+"""What a simulation calls once it has attached: `end_step` at each boundary, and then `close`."""
 
 from __future__ import annotations
 
@@ -22,6 +22,7 @@ from livesteer.model.spec import Field, ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of_values
 from livesteer.rank.boundary.boundary import Boundary
 from livesteer.rank.collectives.comm import Communicator, Timed, release
+from livesteer.rank.collectives.proposal import Proposal
 from livesteer.rank.commands.commands import NOTHING, Commands
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.objects import geometry
@@ -30,19 +31,21 @@ from livesteer.rank.objects.declare import declaring, model_time, spatial_spec
 from livesteer.rank.objects.objects import Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import Parameters
 from livesteer.rank.objects.unstructured import Unstructured
+from livesteer.rank.phase import CLOSE, CLOSED, END, GO_ON
 from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
 
 logger = logging.getLogger(__name__)
+_LAST = frozenset(["last"])
 _Object = TypeVar("_Object", bound=Steerable)
 
 
-def _whole_step(step: Any) -> int:
+def _whole_step(step: Any, call: str) -> int:
     with suppress(TypeError, ValueError, OverflowError):
         if int(step) == step:
             return int(step)
     raise UsageError(
-        f"apply({step!r}): a step must be a whole number. To show substeps, count them 1, 2, 3 and so on, and give "
+        f"{call}({step!r}): a step must be a whole number. To show substeps, count them 1, 2, 3 and so on, and give "
         "the model time as `time`"
     )
 
@@ -77,7 +80,6 @@ class Steering:
         self._resuming = opening.progress is not None
         self._declared: set[str] = set()  # The names that this rank has declared before the first step.
         self._time = 0.0
-        self._begun = self._closed = False
         self._closing_ran = False  # `close` has run commands.
         self._unsaved = opening.unsaved
         self._pid = os.getpid()
@@ -112,7 +114,8 @@ class Steering:
         It is the same on all ranks. The last step always uses them, so test `last or looking`. The other order works
         too, if the solver then sets the same layouts and fields at each look. If it may not have, the step isn't kept.
         """
-        return self._boundary.tell_looking()
+        self._boundary.presenter.is_lazy = True
+        return self._boundary.looking.tell()
 
     def mesh(
         self,
@@ -263,32 +266,48 @@ class Steering:
 
         It must not communicate. Its time counts against the budget.
         """
-        self._boundary.on_access = update
+        self._boundary.presenter.on_access = update
         return update
 
     def end_step(
         self, step: int, time: float, propose: Callable[[], Any] | None = None, *, last: bool = False
     ) -> tuple[Any, frozenset[str]]:
-        """Apply commands, reduce what `propose` returns, and show the step. Collective."""
-        if propose is None:
-            effects = self.apply(step, time, last=last)
-            self.publish(step, time)
-            return None, effects | {"last"} if last else effects
-        if not callable(propose):
-            raise UsageError("end_step takes a function that returns the value, such as lambda: dt")
-        last = self.agree(-float(bool(last))) < 0
-        effects = self.apply(step, time, last=last)
-        given = np.array(propose(), np.float64)
-        self._comm.minimum(votes := np.append(np.nan_to_num(given, True, 0, np.inf, -np.inf), given == given))
-        least = np.where(votes[given.size :], votes[: given.size], np.nan)
-        self.publish(step, time)
-        return least if given.ndim else float(least[0]), effects | {"last"} if last else effects
+        """Apply commands and show the step. Returns the minimum of what the ranks propose, and the effects. Collective.
+
+        Call it once a step, when the step is accepted and can't be rolled back. `step` is a whole number that rises.
+        `propose` returns this rank's number, such as its stable dt, or a list of numbers. It is called after the
+        step's writes, and again if anything changes after that, so it must be safe to repeat. It must not communicate.
+        If any rank passes `last`, this step is the last, and the effects include "last". The log then takes no more
+        commands, all that it has acked apply here, and the step is kept for clients. That waits 8 s at most.
+        A solver with no reduction leaves out `propose`, and must then pass `last` alike on all ranks.
+        """
+        if not (propose is None or callable(propose)):
+            raise UsageError(
+                f"end_step takes a function that works out the value, not a {type(propose).__name__}, since commands "
+                "may change it. If they can't, pass lambda: value"
+            )
+        commands = self._commands
+        self._reach(step, model_time(time), "end_step")
+        commands.verdicts.proposal = proposal = Proposal(propose) if propose else None
+        try:
+            if proposal:
+                last = self._boundary.vote_first(self.step, proposal, bool(last))
+            effects = self._apply(last)
+            if proposal and proposal.least is None:
+                self._boundary.propose_again(proposal)
+        except BaseException:
+            self._boundary.abandon_step()
+            raise
+        finally:
+            commands.verdicts.proposal = None
+        self.publish(self.step, self._time)
+        return proposal and proposal.value(), effects | _LAST if last else effects
 
     def agree(self, value: float) -> float:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
         if self._commands.applying:
-            return self._commands.agree(value)
-        if not self._commands.is_last and not math.isnan(least := self._boundary.agree(value, self.step)):
+            return self._commands.verdicts.agree(value)
+        if not self._commands.is_ending and not math.isnan(least := self._boundary.agree(value, self.step)):
             return least
         # No ballot is cast after the last boundary, and a ballot can't tell NaN from minus infinity.
         self._comm.minimum(votes := np.array([value, 1.0] if value == value else [0.0, 0.0], np.float64))
@@ -303,33 +322,8 @@ class Steering:
         Pass `last` on all ranks at the step with which the job ends. The log then takes no more commands, all that it
         has acked apply here, and `publish` keeps this step for clients. That waits 8 s at most for a gateway.
         """
-        if type(step) is not int:
-            step = _whole_step(step)
-        if self._commands.is_last and not self._closed:
-            raise UsageError(f"apply({step}) follows apply({self.step}, last=True); pass last only at the final step")
-        if self._closed or step <= self.step:
-            raise UsageError(
-                "apply was called after close"
-                if self._closed
-                else f"apply({step}) follows step {self.step}; call it once a step, outside any rollback"
-            )
-        if self._is_in_a_fork():
-            raise UsageError("apply was called in a child of the process that attached; attach after the fork")
-        if time is None:
-            self._time = math.nan
-            self._commands.timeline.untimed_call = True
-        else:
-            self._time = time = time if type(time) is float else model_time(time)
-            self._commands.timeline.untimed_call = False
-        self.step = step
-        self._begun = True
-        if not last:
-            return self._boundary.apply(step, time)
-        self._commands.is_last = True
-        if not self._boundary.apply_last(step, time):
-            return self._go_on_unkept()
-        with self._publisher.bindings:
-            return self._commands.apply_rest()
+        self._reach(step, time if time is None or type(time) is float else model_time(time), "apply", last)
+        return self._apply(last)
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now, to queries, tracks, records and alarms. Call it once after each `apply`."""
@@ -354,7 +348,6 @@ class Steering:
         }
         for key, commanded in self._commands.values_elsewhere.items():
             values[key] = values.get(key, {}) | commanded
-        self._boundary.catch_up()
         units = {key: it for key, it in self._commands.resumed.units.items() if key in self._saved_values}
         units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
         self._commands.is_called_together = together
@@ -372,10 +365,43 @@ class Steering:
         # Other effects stay in the checkpoint, since an attempt that passes this step gets them from its next `apply`.
         return self._commands.take_effects() if self._closing_ran else NOTHING
 
+    def _reach(self, step: int, time: float | None, call: str, last: bool = False) -> None:
+        """Begin a boundary. The checking mode compares `call` and `last` between the ranks."""
+        if type(step) is not int:
+            step = _whole_step(step, call)
+        if step <= self.step and not self._commands.is_ending:
+            raise UsageError(f"{call}({step}) follows step {self.step}; call it once a step, outside any rollback")
+        if self._commands.applying:
+            raise UsageError(f"{call} was called inside a command")
+        if self._is_in_a_fork():
+            raise UsageError(f"{call} was called in a child of the process that attached; attach after the fork")
+        self._commands.reach(step, time)
+        self._boundary.presenter.is_updated = False
+        self._time = math.nan if time is None else time
+        self.step = step
+
+    def _apply(self, last: bool) -> frozenset[str]:
+        time = self._commands.timeline.time
+        if not last:
+            return self._boundary.apply(self.step, time)
+        self._commands.move(END)
+        if not self._boundary.apply_last(self.step, time):
+            return self._go_on_unkept()
+        with self._publisher.bindings:
+            return self._commands.apply_rest()
+
+    @property
+    def _begun(self) -> bool:
+        return self.step > self._commands.resumed.step
+
+    @property
+    def _closed(self) -> bool:
+        return self._commands.phase is CLOSED
+
     def _end(self) -> None:
         if self._closed or self._is_in_a_fork():
             return
-        self._closed = True
+        self._commands.move(CLOSE)
         changes = self._commands.changes
         self._boundary.close(self.step, self._time)
         self._closing_ran = self._commands.changes != changes
@@ -395,7 +421,7 @@ class Steering:
                 "objects again. At the last step, bring them up to date without asking: if last or steering.looking",
                 self.step,
             )
-        self._commands.is_last = False
+        self._commands.move(GO_ON)
         return self._commands.apply_rest()
 
     def _is_in_a_fork(self) -> bool:
@@ -404,7 +430,7 @@ class Steering:
 
     def charge_binding(self, clock: Callable[[], float]) -> None:
         """For a binding to another language: `clock` gives the seconds it has used, which count as upkeep."""
-        self._boundary.follow_binding(clock)
+        self._boundary.presenter.follow_binding(clock)
 
     def stop_clock(self) -> None:
         """Leave what follows out of the budget, as steps that a benchmark runs unsteered. Call it on every rank."""

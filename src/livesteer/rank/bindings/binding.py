@@ -160,7 +160,7 @@ class Bindings:
         self.withheld = False  # True if the last frame was left out, so as not to fetch fields for one of those.
         self.edited: set[str] = set()  # Each "object.field" that has been edited since a command last began.
         self.has_new_table = False  # True if any object's table has been set since then.
-        self.refreshed: set[tuple[str, str]] = set()  # See boundary/refreshes.py.
+        self.refreshed: set[tuple[str, str]] = set()  # See boundary/looking.py.
         self.bounded: list[dict[str, Any]] = []  # The bounds of the meshes that have been given any.
         self._functions: WeakValueDictionary[Hashable, Function] = WeakValueDictionary()
 

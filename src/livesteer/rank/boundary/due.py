@@ -1,4 +1,4 @@
-"""What the next boundary is to do. It is decided from what all ranks know alike, so they all do the same."""
+"""Plans a boundary. It goes only by what all ranks know alike, so they all do the same."""
 
 from __future__ import annotations
 
@@ -17,43 +17,58 @@ class Frame(IntEnum):
     LASTING = 2
 
 
-class Situation(Struct, gc=False):
-    """Where the run stands after a ballot."""
-
-    applied: int
-    frontier: int  # Every rank holds the entries up to this one.
-    unfinished: int  # The clock has ended so many batches in a row with entries left over.
-    unframed_steps: int  # So many steps have passed since the last frame.
-    unanswered_steps: int  # So many have passed since the ranks last answered.
-    uncommanded_steps: int  # So many have passed since the last batch of commands.
-    cancelling: bool  # True if a waiting entry cancels a schedule.
-    asked: bool  # True if there are questions that every node holds.
-    unframed_commands: bool  # True if commands have run since the last frame.
-
-
 class Due(Struct, gc=False):
+    """The work of the next boundary. Whatever that doesn't do, as when the solver doesn't publish there, stays due."""
+
     last: int  # The entries up to this one are to be applied.
-    answers: bool
-    frame: Frame
+    answers: bool = False
+    frame: Frame = Frame.NONE
 
 
-def are_answers_due(unanswered_steps: int, rhythm: Rhythm) -> bool:
+class Situation(Struct, gc=False):
+    """Where the run stands. The boundary and its presenter keep one up to date, and `decide` only reads it."""
+
+    due: Due
+    may_copy: bool  # False if there is no gateway, and so nobody to keep a lasting frame for.
+    applied: int = 0
+    frontier: int = 0  # Every rank holds the entries up to this one.
+    is_chosen: bool = False  # True if `end_step` has chosen this boundary's entries, so that new ones wait a step.
+    unfinished: int = 0  # The clock has ended so many batches in a row with entries left over.
+    cancelling: bool = False  # True if a waiting entry cancels a schedule.
+    asked: bool = False  # True if there are questions that every node holds.
+    unframed_commands: bool = False  # True if commands have run since the last frame.
+    # How many boundaries there have been, and had been at the last frame, answers and batch that took a collective.
+    steps: int = 0
+    framed_at: int = 0
+    answered_at: int = 0
+    commanded_at: int = 0
+
+
+def are_answers_due(situation: Situation, rhythm: Rhythm) -> bool:
     """All of `decide` that is needed while there are only questions."""
-    return unanswered_steps + 1 >= rhythm.answer_steps
+    return situation.steps - situation.answered_at + 1 >= rhythm.answer_steps
+
+
+def is_frame_due(situation: Situation, rhythm: Rhythm) -> bool:
+    return rhythm.regular and situation.steps - situation.framed_at + 1 >= rhythm.frame_steps
+
+
+def may_meet(situation: Situation, rhythm: Rhythm) -> bool:
+    """Whether the budget lets the next boundary take collectives for entries."""
+    steps = situation.steps - situation.commanded_at + 1
+    is_backlog = situation.unfinished > 1 and not situation.cancelling  # A single expensive entry holds up no other.
+    return steps >= rhythm.command_steps and not (is_backlog and steps < rhythm.backlog_steps)
 
 
 def decide(situation: Situation, rhythm: Rhythm) -> Due:
-    # Entries wait only behind a backlog of expensive ones, and never behind a single one.
-    steps = situation.uncommanded_steps + 1
-    held = steps < rhythm.backlog_steps and situation.unfinished > 1 and not situation.cancelling
-    last = situation.applied if held or steps < rhythm.command_steps else situation.frontier
-    answers = situation.asked and are_answers_due(situation.unanswered_steps, rhythm)
+    due = situation.due
+    last = due.last if situation.is_chosen else situation.frontier if may_meet(situation, rhythm) else situation.applied
     # A command's result is shown at once, since every query waits for a frame that has the confirmed ones.
-    commanded = situation.unframed_commands or last > situation.applied
+    is_commanded = situation.unframed_commands or last > situation.applied
     if rhythm.copy_due:
-        frame = Frame.LASTING
-    elif rhythm.regular and (commanded or situation.unframed_steps + 1 >= rhythm.frame_steps):
+        frame = Frame.LASTING if situation.may_copy else due.frame
+    elif (rhythm.regular and is_commanded) or is_frame_due(situation, rhythm):
         frame = Frame.FRESH
     else:
-        frame = Frame.NONE
-    return Due(last, answers, frame)
+        frame = due.frame
+    return Due(last, due.answers or (situation.asked and are_answers_due(situation, rhythm)), frame)

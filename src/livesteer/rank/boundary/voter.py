@@ -245,12 +245,13 @@ class Voter(Votes):
             self.count(False)
             sensor.add_quick(began)
 
-    def part(self, vote: int, short: bool, alone: bool, value: float = 0.0) -> float:
+    def part(self, vote: int, short: bool, alone: bool, riders: int, value: float = 0.0) -> float:
         """Say that this rank ends, and return the least `value`. Collective, and no ballot may be under way.
 
-        Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`.
+        Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`, and would
+        have had so many `riders`.
         """
-        votes = np.full(len(self._short_votes if short else self.votes), inf)
+        votes = np.full(len(self._short_votes if short else self.votes) + riders, inf)
         votes[: _ENDING_MOST + 1] = value, vote, -vote
         if alone and self._start and self._accounts.rhythm.span_steps:
             self._start(votes).Wait()

@@ -106,16 +106,21 @@ class CheckedSteering(Steering):
             self._findings.meet("agree")
         return super().agree(value)
 
-    def apply(self, step: int, time: float | None = None, *, last: bool = False) -> frozenset[str]:
+    def _reach(self, step: int, time: float | None, call: str, last: bool = False) -> None:
         if self._is_checking():
-            self._findings.meet(f"apply({step}{', last=True' * bool(last)})")
+            self._findings.meet(f"{call}({step}{', last=True' * bool(last)})")
+        super()._reach(step, time, call, last)
+        if self._is_checking():
+            self._boundary.update_objects()
             calmly(self._publisher.traces.check, self._own(Fielded))
         self._findings.step = step
+
+    def _apply(self, last: bool) -> frozenset[str]:
         if last and self._has_asked and self._comm.rank == 0:
             evidence = "the solver read `looking` at its last step, where an ordinary run may find it false"
             self._findings.hint(Contract.CURRENT_OBJECTS, "", evidence)
         try:
-            return super().apply(step, time, last=last)
+            return super()._apply(last)
         finally:
             self._publisher.traces.end_commands()
 
@@ -124,17 +129,18 @@ class CheckedSteering(Steering):
         if self._is_checking():
             self._findings.meet(f"publish({step})")
             if step == self.step:
+                self._boundary.update_objects()
                 with self._publisher.bindings:
                     calmly(self._check_step)
                 self._findings.raise_any()
         return super().publish(step, time, *arguments, **options)
 
     def checkpoint(self, *, together: bool = False) -> bytes:
-        if together and self._is_checking() and not (self._commands.is_last or self._commands.applying):
+        if together and self._is_checking() and not (self._commands.is_ending or self._commands.applying):
             # The others may be waiting in the solver's own exchange, so a checked run doesn't wait for them for ever.
             with parting.watched(parting.SAVING, others_went_on=lambda: True):
                 self._findings.meet("checkpoint(together=True)")
-        is_whole = together or self._closed or self._commands.is_last or self._commands.applying
+        is_whole = together or self._commands.is_ending or self._commands.applying
         if not is_whole and self._comm.rank == 0 and self._comm.size > 1:
             evidence = "this checkpoint leaves tracks in files, which may be gone or incomplete at a resume"
             self._findings.hint(Contract.SAVING_TOGETHER, "", evidence)
@@ -146,7 +152,7 @@ class CheckedSteering(Steering):
             return
         findings = self._findings
         findings.meet("close")
-        lacks_last = self._begun and not self._commands.is_last
+        lacks_last = self._begun and not self._commands.is_ending
         error = sys.exception()  # If a `finally` is closing the run, its error must not be hidden.
         is_failing = error is not None and not (isinstance(error, SystemExit) and not error.code)
         super()._end()

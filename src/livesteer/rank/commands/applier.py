@@ -5,12 +5,10 @@ and other libraries can still fail after that, and what the command has written 
 lack a command's object, so no collective depends on what kind of object it is.
 
 A built-in write is staged before that vote, so the same reduction decides its fate. A rank that holds nothing of its
-box just votes. The vote also *clears* a field in NumPy arrays that has no `on_edit`: until the solver has control
-again, more writes to it need none. A write with no vote leaves its fate open until its batch ends (fates.py). A
-parameter's set ends alike on all ranks, so each knows its fate.
+box just votes. A parameter's set ends alike on all ranks, so each knows its fate with no vote.
 
-An `on_edit` may refuse any write. So numbers that are written to such a mesh in a row are written *on trial*, and then
-share one vote. The first that any rank could not take is put back with those after it, and they run again one by one.
+Most commands need no vote of their own, since they share one (tentative.py). Either way, a built-in write is staged in
+`_examine` and committed in `_handle`.
 
 A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
@@ -21,9 +19,9 @@ import logging
 import struct
 import zlib
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from contextlib import suppress
-from itertools import islice, takewhile
-from typing import Any
+from functools import partial
+from itertools import islice
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -33,7 +31,7 @@ from livesteer.commands.cells import cuts
 from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
-from livesteer.model.entries import FATES, FORMAT, RAN, WHOLE_FORMAT, Cause, Command, Fate, Outcome
+from livesteer.model.entries import FORMAT, RAN, WHOLE_FORMAT, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
@@ -43,6 +41,7 @@ from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.bindings.storage import is_writable
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.collectives.failures import Failures, describe
+from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
 from livesteer.rank.commands.whereabouts import Whereabouts
@@ -55,9 +54,8 @@ from livesteer.wire import codec
 
 VETTED_FORMAT = 3  # From this format on, built-in commands are checked on all ranks before any writes.
 STAGED_FORMAT = 4  # From this format on, writes are staged before the vote, and can end as partial.
-# Why a write can fail in code that isn't ours: its binding is not proved yet, it calls `on_edit`, or it is to a device.
-_UNPROVED, _HOOKED, _REMOTE = 1, 2, 3
-_TRIAL_BYTES_MAX = 32 << 20  # A rank that has overwritten so much on trial writes no more before the vote.
+# Why a write can fail in code that isn't ours: its binding is unproved or it calls `on_edit`, or it is to a device.
+_HOOKED, _REMOTE = 1, 2
 _PLAIN: dict[Any, tuple[type, ...]] = {
     "float": (float, int),
     "int": (float, int),
@@ -74,17 +72,26 @@ logger = logging.getLogger(__name__)
 Arrays = Sequence[np.ndarray]  # There is one for each of a command's `uploads`.
 
 
-class Applier:
-    """`on_effects` is called on all ranks after each command that has run.
+class Tried(NamedTuple):
+    """What this rank has done with a command before the vote. With no `result`, it has not finished it."""
 
-    It returns None if no reaction has run, and otherwise why one has failed here, or "".
-    """
+    result: Result | None = None
+    originals: Originals | None = None  # of what it has overwritten
+    hand_over: Callable[[], object] | None = None  # It gives a request's arguments to the solver.
+    is_checked: bool = False  # True if only the command's handler has yet to run.
+
+
+_NOT_TRIED, _CHECKED, _PASSED_BY = Tried(), Tried(is_checked=True), Tried(_MISSED)
+
+
+class Applier:
+    """Holds the objects that commands go to, and what earlier votes have shown about their declarations."""
 
     def __init__(
         self,
         comm: Communicator,
         bindings: Bindings,
-        on_effects: Callable[[Sequence[str]], str | None],
+        reactions: Reactions,
         incarnations: Mapping[str, int],
         failures: Failures,
         is_first_attempt: bool,
@@ -96,7 +103,7 @@ class Applier:
         self.rules = FORMAT  # The format of the command that is running.
         self._comm = comm
         self._bindings = bindings
-        self._on_effects = on_effects
+        self._reactions = reactions
         self._incarnations = incarnations
         self._failures = failures
         self._is_first_attempt = is_first_attempt
@@ -105,90 +112,94 @@ class Applier:
         self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a built-in write.
         # The fields whose built-in writes run the solver's code on some rank, with what they run.
         self._watched: dict[Hashable, float] = {}
-        # By an object's key and a field, it gives the object's name and incarnation.
-        self._cleared: dict[Hashable, tuple[str, int]] = {}
         self._whereabouts = Whereabouts(comm, None)
         self._has_put_back = False  # True if the failed command had written something, and that has been put back.
         self._reacted = False  # True if a reaction has run in this group.
         self._memory = bytearray(_ONE_PART.size)
         self._votes = np.frombuffer(self._memory)
-        self._several = False  # True if this batch may have more than one command.
         self._by_builtin: set[str] = set()  # What this group's built-in commands have edited.
-        self._on_trial: list[tuple[Result, Originals | None]] = []
-        self._is_trial_lost = False  # True once one has been in this batch.
 
-    def run(self, command: Command, arrays: Arrays, rules: int = FORMAT, firm: Outcome | None = None) -> Result:
+    def run(
+        self,
+        command: Command,
+        arrays: Arrays,
+        rules: int = FORMAT,
+        firm: Outcome | None = None,
+        is_checked: bool = False,
+    ) -> Result:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
-        self.rules = self._bindings.rules = rules
-        self._has_put_back = self._bindings.has_new_table = False
-        self._bindings.edited.clear()
-        self._by_builtin.clear()
-        if rules >= STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
-            return result
+        self._begin(rules)
+        self.verdicts.note_change()
+        if rules >= STAGED_FORMAT and self._sets_plain_values(command):
+            self._handle(command, arrays, None, {}, is_promised=True)
+            self._bindings.end_bounds()
+            return self.react(command, _SET)
         self._whereabouts = Whereabouts(self._comm, firm)
-        failure = firm if firm and firm.status == "failed" else None
-        result = self._run_group(command.parts, arrays, failure) if command.parts else self._run_one(command, arrays)
+        if command.parts:
+            result = self._run_group(command.parts, arrays, firm if firm and firm.status == "failed" else None)
+        else:
+            result = self._perform(command, arrays, is_whole=True) if is_checked else self._run_one(command, arrays)
+        if not result.decided:
+            result = self.verdicts.conclude(result)
         if result.fate in RAN:
             result = self._whereabouts.add_to(result)
         return self._with_changes(command, result)
+
+    def react(self, command: Command, result: Result) -> Result:
+        """Note the effects of a command that has succeeded, and run its reactions. Collective if it has any."""
+        if (error := self._reactions.run(command.effects)) is None:
+            return result
+        return self._with_changes(command, self.conclude_reactions(error, result, is_whole=True))
 
     def stage_again(self, command: Command, arrays: Arrays, rules: int) -> None:
         """Collective, for a built-in write that an earlier attempt rejected. Its `on_edit` had been called by then."""
         self.rules = self._bindings.rules = rules
         self._examine(command, arrays, False, self._consult(self.targets.get(command.key), command))
 
-    def begin_batch(self, several: bool) -> None:
-        """`several` is the same on all ranks."""
-        self._several = several
-        self._is_trial_lost = False
-        self.doubt_bindings()
-
     def doubt_bindings(self) -> None:
         """Call it on all ranks when the solver has had control."""
         self._writable.clear()
-        self._cleared.clear()
 
     def may_try(self, command: Command) -> bool:
-        """Whether it may be written on trial. The same on all ranks."""
-        is_number = command.builtin and command.name in ("set", "add") and "ids" not in command.args
-        if self._is_trial_lost or not is_number or command.surveyed or command.blob or command.format < WHOLE_FORMAT:
+        """Whether it may be given to `try_out`, before the vote on it. The same on all ranks."""
+        if not command.key or command.format < WHOLE_FORMAT or command.blob or command.key in self._holders:
             return False
-        return self._watched.get(_field_of(command)) == _HOOKED and self._is_everywhere(command)
+        needs_others = command.surveyed or "ids" in command.args
+        return not (command.builtin and (needs_others or self._watched.get(_field_of(command)) == _REMOTE))
 
-    def try_write(self, command: Command) -> bool:
-        """Write on trial. False if this rank can try no more before `end_trial`."""
-        self.rules = self._bindings.rules = command.format
-        if _passes_by(target := self.targets.get(command.key), command):
-            self._on_trial.append((_MISSED, None))
-            return True
-        result, staged = self._examine(command, (), False, {})
-        originals = None
-        if staged and staged.writes and isinstance(target, Mesh) and not target.has_remote:
-            result = self._handle(command, (), staged, {}, False, originals := Originals())
-        elif result is not _ABSENT and (not staged or staged.writes):
-            return False
-        self._on_trial.append((result, originals))
-        return result.fate != "failed" and sum([it.nbytes for _, it in self._on_trial if it]) < _TRIAL_BYTES_MAX
+    def needs_vote(self, command: Command) -> bool:
+        """Whether `run` would begin with one. The same on all ranks."""
+        if command.builtin:
+            return not self._sets_plain_values(command)
+        return command.checked or self._is_in_doubt(command)
 
-    def end_trial(self, count: int) -> list[Result]:
-        """Collective, for `count` writes. Gives the results of those that stand, which are the first few or all."""
-        fates = [FATES.index(result.fate) for result, _ in self._on_trial]
-        self._comm.minimum(votes := np.array(fates + [0] * (count - len(fates)), np.float64))
-        succeeded = takewhile(("applied", "partial", "missed").__contains__, [FATES[int(it)] for it in votes.tolist()])
+    def try_out(self, command: Command) -> Tried:
+        """Do as much of a command as can be taken back. It calls no collective."""
+        self._begin(command.format)
+        target = self.targets.get(command.key)
+        is_write = command.builtin and type(command.args.get("field")) is str
+        if target is None:  # The holders of parameters must first tell this rank their values.
+            return Tried(_ABSENT) if is_write else _NOT_TRIED
+        if is_write and _passes_by(target, command) and self._form_of(command) in self._found:
+            return _PASSED_BY
+        finding, staged = self._examine(command, (), True, {})
+        if finding.fate == "rejected":
+            return _NOT_TRIED
+        if not command.builtin:
+            return Tried(finding, hand_over=staged.commit) if staged else _CHECKED
+        if staged and not staged.writes:
+            return Tried(finding)
+        if is_write != isinstance(target, Fielded) or (isinstance(target, Fielded) and target.has_remote):
+            return _NOT_TRIED
+        result = self._handle(command, (), staged, {}, False, originals := Originals())
         self._bindings.end_bounds()
-        return [replace(self._on_trial.pop(0)[0], fate=fate, decided=True) for fate in succeeded]
+        return Tried(None if result.fate == "failed" else result, originals)
 
-    def put_back_trial(self, is_lost: bool) -> None:
-        """Put back whatever `end_trial` has not let stand. After a lost one, the batch has no other."""
-        self._is_trial_lost = is_lost
-        while self._on_trial:
-            if originals := self._on_trial.pop()[1]:
-                with suppress(Exception):  # `on_edit` has already let these very rows be written.
-                    originals.prepare()
-                try:
-                    originals.put_back_cells()
-                except Exception as failure:
-                    self._failures.hold(failure, spoils=True)
+    def note_declared(self, command: Command) -> None:
+        """A vote has found that some rank has the command, as it was logged."""
+        if len(self._found) > _FORMS_MAX:
+            self._found.clear()
+        self._found.add(self._form_of(command))
 
     def vet_action(self, parts: Sequence[Command], objection: str) -> Result | None:
         """Why a schedule can't be kept. `objection` is the same on all ranks. Collective."""
@@ -201,28 +212,16 @@ class Applier:
         ]
         return self._vote(parts, findings)[0]
 
-    def _run_unvoted(self, command: Command, arrays: Arrays) -> Result | None:
-        """A command that needs no word from the other ranks. None, on all of them, if this one does."""
-        if not command.builtin or command.surveyed or self._form_of(command) not in self._found:
-            return None
-        field = command.args.get("field")
-        known = self._cleared.get((command.key, field if type(field) is str else None))
-        if known and self._incarnations.get(known[0], 0) == known[1]:
-            passes_by = _passes_by(self.targets.get(command.key), command)
-            result = _MISSED if passes_by else self._handle(command, arrays, None, None, is_promised=False)
-        elif self._sets_plain_values(command):
-            self._handle(command, arrays, None, {}, is_promised=True)
-            result = _SET
-        else:
-            return None
-        if self._bindings.bounded:
-            self._bindings.end_bounds()
-        if (error := self._on_effects(command.effects)) is None:
-            return result
-        return self._with_changes(command, self.conclude_reactions(error, result))
+    def _begin(self, rules: int) -> None:
+        bindings = self._bindings
+        self.rules = bindings.rules = rules
+        self._has_put_back = bindings.has_new_table = False
+        bindings.edited.clear()
+        self._by_builtin.clear()
 
     def _sets_plain_values(self, command: Command) -> bool:
-        if not isinstance(target := self.targets.get(command.key), Parameters) or command.blob:
+        """Whether it is a set of parameters that can't fail, and so needs no word from the other ranks."""
+        if not (command.builtin and isinstance(target := self.targets.get(command.key), Parameters)) or command.blob:
             return False
         if not (self._is_everywhere(command) and (declared := target.spec.commands[command.name]).builtin):
             return False
@@ -255,15 +254,10 @@ class Applier:
     def _run_one(self, command: Command, arrays: Arrays) -> Result:
         self._writable.clear()  # An earlier group's vote has not called `on_edit`.
         if not (command.builtin and self.rules >= STAGED_FORMAT and self._is_in_doubt(command)):
-            return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
+            return self._admit(command, arrays, command.checked) or self._perform(command, arrays, is_whole=True)
         target = self.targets.get(command.key)
         staged: Staged | None
-        may_clear = self._several and self._watched.get(_field_of(command), 0) < _HOOKED
-        if (
-            not (may_clear or command.surveyed)
-            and self._form_of(command) in self._found
-            and _passes_by(target, command)
-        ):
+        if not command.surveyed and self._form_of(command) in self._found and _passes_by(target, command):
             found: dict[str, Any] = {}
             finding = _MISSED
             staged = UNTOUCHED
@@ -271,15 +265,7 @@ class Applier:
             found = self._consult(target, command)
             finding, staged = self._examine(command, arrays, False, found)
         refused, agreed = self._vote([command], [finding], [arrays], staged)
-        if refused:
-            return refused
-        name = name_in(command.key)
-        key, field, _ = _field_of(command)
-        known = name, self._incarnations.get(name, 0)
-        is_write = field is not None and not isinstance(target, Parameters) and key not in self._holders
-        if is_write and may_clear and self._watched[_field_of(command)] < _HOOKED:
-            self._cleared[key, field] = known
-        return self._perform(command, arrays, staged, agreed, found)
+        return refused or self._perform(command, arrays, staged, agreed, found, is_whole=True)
 
     def _admit(self, command: Command, arrays: Arrays, checking: bool) -> Result | None:
         """Vet one command, unless the ranks know already that it can run."""
@@ -323,7 +309,7 @@ class Applier:
     def _examine(
         self, command: Command, arrays: Arrays, checking: bool, found: dict[str, Any] | None = None
     ) -> tuple[Result, Staged | None]:
-        """What this rank has against a command. With `found`, a write to a field is staged too."""
+        """What this rank has against a command. With `found`, a write to a field or a request is staged too."""
         if (target := self.targets.get(command.key)) is None:
             return _ABSENT, None
         if not self._is_first_attempt and (lack := _undeclared(target.spec, command)):
@@ -331,10 +317,12 @@ class Applier:
         cause = Cause.INPUT
         try:
             arguments = self._arguments(target, command, arrays)
-            if check := target.handlers[command.name].check:
+            if (handler := target.handlers[command.name]).check:
                 cause = Cause.CHECK
-                if checking:
-                    check(target, **arguments)
+                pieces = handler.check(target, **arguments) if checking else None
+                if found is not None and command.queued and handler.queue is not None and not callable(pieces):
+                    result = self._result_of_call(target, command, target.count_of(pieces))
+                    return result, Staged(result.pieces, None, partial(handler.queue.append, arguments))
             elif command.builtin and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT:
                 # Staging calls `on_edit`, which shouldn't hear of a write that a survey may yet reject.
                 if found is None or (command.surveyed and target.on_edit):
@@ -371,7 +359,7 @@ class Applier:
             if part.builtin and isinstance(target, Fielded):
                 binding = target.bound.get(part.args.get("field", ""))
                 unproved = target.has_remote or (binding is not None and binding.writes_may_fail)
-                watched = _REMOTE if target.has_remote else _UNPROVED * unproved if target.on_edit is None else _HOOKED
+                watched = _REMOTE if target.has_remote else _HOOKED * (unproved or target.on_edit is not None)
             may_fail = unproved and staged.writes if staged else watched
             cast += [
                 vote_for(finding.fate, rank),
@@ -413,9 +401,7 @@ class Applier:
         return None, agreed
 
     def _note_vetted(self, command: Command, holder: int | None, watched: float) -> None:
-        if len(self._found) > _FORMS_MAX:
-            self._found.clear()
-        self._found.add(self._form_of(command))
+        self.note_declared(command)
         self._watched[_field_of(command)] = watched
         if holder is None:
             self._holders.pop(command.key, None)
@@ -530,8 +516,9 @@ class Applier:
         agreed: Fate | None = None,
         found: dict[str, Any] | None = None,
         earlier: Originals | None = None,
+        is_whole: bool = False,
     ) -> Result:
-        """What it overwrites and doesn't put back is added to `earlier`."""
+        """What it overwrites and doesn't put back is added to `earlier`. It `is_whole` unless it is part of a group."""
         may_fail = agreed is None and self._may_fail(command)
         puts_back = may_fail and self.rules >= WHOLE_FORMAT
         originals = Originals() if puts_back or earlier else None
@@ -544,7 +531,7 @@ class Applier:
         if agreed:
             result = replace(result, fate=agreed, decided=True)
         elif may_fail or command.key in self._holders:  # All ranks keep or end a parameter's series by this fate.
-            result = self.verdicts.conclude(result)
+            result = self.verdicts.conclude(result, is_whole and not self._reactions.follow(command.effects))
         is_put_back = originals and puts_back and result.fate == "failed" and self._put_back(originals, edited)
         if originals and earlier and not is_put_back:
             earlier.extend(originals)
@@ -552,17 +539,17 @@ class Applier:
             self.doubt_bindings()
         if command.key in self._holders and self.rules >= VETTED_FORMAT:
             self._share_values(command)
-        if (error := self._on_effects(command.effects)) is None:
+        if (error := self._reactions.run(command.effects)) is None:
             return result
-        return self.conclude_reactions(error, result)
+        return self.conclude_reactions(error, result, is_whole)
 
-    def conclude_reactions(self, error: str, result: Result = _FIT) -> Result:
+    def conclude_reactions(self, error: str, result: Result = _FIT, is_whole: bool = False) -> Result:
         """Collective, once a command's reactions have run. A failure of the command itself stays its outcome."""
         self._reacted = True
         self.doubt_bindings()
         has_failed = result.fate == "failed" and result.decided
         own = self._failure(Cause.REACTION, error) if error else _FIT if has_failed else result
-        verdict = self.verdicts.conclude(own)
+        verdict = self.verdicts.conclude(own, is_whole)
         return result if has_failed else verdict
 
     def _handle(
@@ -584,7 +571,8 @@ class Applier:
             if not staged:
                 arguments = self._arguments(target, command, arrays) | found
                 if not (command.builtin and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT):
-                    return self._call_handler(target, command, arguments)
+                    pieces = target.handlers[command.name].apply(target, **arguments)
+                    return self._result_of_call(target, command, pieces)
                 staged = self._stage(target, command, arguments)
             if originals and staged.writes and isinstance(target, Fielded):
                 field = command.args["field"]
@@ -600,8 +588,7 @@ class Applier:
         finally:
             self._bindings.keeper = None
 
-    def _call_handler(self, target: Steerable, command: Command, arguments: dict[str, Any]) -> Result:
-        pieces = target.handlers[command.name].apply(target, **arguments)
+    def _result_of_call(self, target: Steerable, command: Command, pieces: int | None) -> Result:
         declared = target.spec.commands[command.name].params.values()
         if pieces == 0 and self.rules > 1 and (command.builtin or any([it.type == "region" for it in declared])):
             return Result("missed")

@@ -4,6 +4,9 @@ Parameters follow their series first. A batch then has, in this order: the entri
 scheduled actions that are due, the entries whose saved step this is, and, once none of those are left, the entries that
 the ballot chose. What an earlier attempt refused is refused again, and `outcomes` holds all else against the log.
 
+Commands in a row share one vote where they can (tentative.py). In `end_step`, the first such row runs before the
+solver's reduction, and its vote rides in that.
+
 Every branch here depends only on what all ranks know alike, or on the result of a reduction, so all of them make the
 same collective calls.
 """
@@ -66,6 +69,7 @@ from livesteer.rank.commands.pauses import Pauses
 from livesteer.rank.commands.plans import OWN_CLOCKS_FORMAT, Plans
 from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.schedules import Moment, Pace, Schedules, unpriced_handlers
+from livesteer.rank.commands.tentative import COMMANDS_MAX, Passed, Tentative
 from livesteer.rank.commands.timeline import Timeline
 from livesteer.rank.commands.timings import Timings
 from livesteer.rank.commands.verdicts import Result, refusal
@@ -76,17 +80,19 @@ from livesteer.rank.log.ledger import Ledger, decode_command
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.log.payloads import Payloads
 from livesteer.rank.log.repeats import FINAL, Repeats
+from livesteer.rank.phase import APPLY, CLOSED, FINISHED, LAST, PUBLISH, PUBLISHED, SEAL, SEALED, STARTING, Move, after
 from livesteer.wire import codec
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
 _PACE_SLACK = 1.25  # Steps may have become so much quicker since a gateway found room for a monitor.
-_TRIAL_WRITES_MAX = 32
 _NO_ROOM = "other tracks, records and alarms have left the budget no room for it"  # Logs hold these very words.
 
 
 class Commands:
+    """The state that commands have left in force, the entries yet to apply, and the `phase` of the solver's calls."""
+
     def __init__(
         self,
         comm: Timed,
@@ -114,7 +120,7 @@ class Commands:
         self._of_format_1 = script.of_format_1
         self.payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
         known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # Format 1's are only roughly known.
-        self._fates = Fates(comm, writer.control.receipts if writer else None, known)
+        self._fates = Fates(writer.control.receipts if writer else None, known)
         self._fates.on_overwritten = partial(source.send_revision, opening.attempt)
         self.ledger = Ledger(resumed.index, resumed.hash, self.payloads.hold)
         mailbox = writer.mailbox if writer else None
@@ -132,9 +138,10 @@ class Commands:
         self.failures = Failures(self._comm)
         self._reactions = Reactions(self.failures, set(resumed.effects) - {STOP})
         self._applier = Applier(
-            self._comm, bindings, self._reactions.run, self.incarnations, self.failures, self._attempt == 1
+            self._comm, bindings, self._reactions, self.incarnations, self.failures, self._attempt == 1
         )
-        self.agree = self._applier.verdicts.agree
+        self.verdicts = self._applier.verdicts
+        self.tentative = Tentative(self._applier, self.failures, self._outcomes.lap_s)
         self.targets = self._applier.targets
         self.values_elsewhere = self._applier.values_elsewhere
         self.orders: Monitors = codec.decoder(Monitors).decode(resumed.orders) if resumed.orders else Monitors()
@@ -150,15 +157,12 @@ class Commands:
         self._inherited = self._waiting(but={*script.skipped, *opening.revise})
 
         # Where the solver's calls have got to.
-        self.is_last = False  # True if `apply_rest` follows this `apply`, and raises or returns for both.
+        self.phase = STARTING
         self.is_called_together = False  # True if all ranks are said to be taking the present checkpoint.
         self.solver_agrees = True  # True if the solver has called `agree` at this boundary.
         self.applying = False
         self._acting = 0  # The action of the schedule with this index is running.
         self._owing = 0  # The reactions that series share see the index of the newest. It is 0 before format 6.
-        self._published = False  # True once `publish` has been called at this boundary.
-        self._draining = False  # True once the log has been sealed. No batch then stops short of its end.
-        self._closing = False
 
         self.payloads.skipped = frozenset(script.skipped)
         self.payloads.expect_script(resumed.index + len(script.entries))
@@ -191,12 +195,16 @@ class Commands:
         return bool(self.expecting or self._outcomes.diverged or self._reactions.effects or self._fates.unwritten)
 
     @property
+    def is_ending(self) -> bool:
+        return self.phase >= LAST
+
+    @property
     def step(self) -> int:
         return int(self.timeline.step)
 
     @property
     def index(self) -> int:
-        return self._acting or self.ledger.applied
+        return self.tentative.index or self._acting or self.ledger.applied
 
     def index_for_solver(self) -> int:
         """A replay passes a skipped command sooner than the run did, so its index between commands may differ."""
@@ -226,12 +234,56 @@ class Commands:
         reactions.by_effect[effect], reactions.each_series[effect] = reaction, bool(each_series)
         self.habits = crc_hqx(codec.encode(sorted(reactions.each_series.items())), 0)
 
+    def move(self, move: Move) -> None:
+        self.phase = after(self.phase, move, self.timeline.step)
+
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
+        self.phase = after(self.phase, APPLY, self.timeline.step)
         if self._reactions.effects and self.timeline.step == self.resumed.step:
             self._repeated_at = step
         self.timeline.reach(step, time)
-        self._published = False
+        self.timeline.untimed_call = time is None
+
+    def choose(self, ready: int, may_meet: bool) -> tuple[list[Command], int]:
+        """For `end_step`: the entries up to `ready` that run before its reduction, and the last that it is to apply.
+
+        Entries that need a collective of their own wait unless the ranks `may_meet`. Those that follow the last of them
+        always wait, since they can ride in the next step's reduction. The answer is the same on all ranks.
+        """
+        applied = self.ledger.applied
+        if self._attempt > 1:
+            self._firings.find(ready)
+        comes_first = self._plans.running or self._firings.waiting or self._old_timed or self._inherited
+        if comes_first or self._outcomes.diverged or self.timeline.step > self._repeats.closing_step:
+            return [], ready if may_meet else applied
+        first = self._sharing_a_vote(ready)
+        if not may_meet and first and self._runs_solver(first[-1]):
+            first.pop()
+        last = applied + len(first)
+        if may_meet and last < ready:
+            if self._repeats.steps or len(first) == COMMANDS_MAX:
+                return first, ready
+            later = enumerate(islice(self._commands_until(ready), len(first), None), last + 1)
+            meeting = [index for index, it in later if self._runs_solver(it) or not self._applier.may_try(it)]
+            last = meeting[-1] if meeting else last if first else ready
+        return first, last
+
+    def has_passed_up_to(self, last: int) -> bool:
+        """Whether the entries up to `last` have been voted on, and need no further collective."""
+        passed = self.tentative.passed
+        is_all = bool(passed) and self.ledger.applied + len(passed) == last
+        return is_all and passed[-1].result is not None and not self._runs_solver(passed[-1].command)
+
+    def run_tentatively(self, commands: list[Command]) -> list[float]:
+        """Returns this rank's votes, for `tentative.count`."""
+        was_applying, self.applying = self.applying, True
+        self._outcomes.start_timing()
+        try:
+            may_run = was_applying or not self._due_actions()  # They come first, and this rank's time may show that.
+            return _native.without_traps(self.tentative.run, (commands, self.ledger.applied + 1, may_run))
+        finally:
+            self.applying = was_applying
 
     def apply(self, last: int, allowed_s: float = math.inf) -> frozenset[str]:
         """Run what is due, and the entries up to `last`, and return their effects. Collective.
@@ -251,7 +303,7 @@ class Commands:
                 self._outcomes.diverge(why)
         if self._fates.unwritten:
             self._fates.write(None)
-        self.pauses.reach(self.timeline.step, self.is_last)
+        self.pauses.reach(self.timeline.step, self.is_ending)
         if self._plans.running and self._plans_step != self.timeline.step:
             _native.without_traps(self._follow_plans, ())
         self._compare_times()
@@ -260,19 +312,24 @@ class Commands:
             self._firings.find(last)
         if self._has_next(last) or self._due_actions() or (self._firings.waiting and self._firings.due(self.step)):
             self._run_batch(last, allowed_s)
-        if self._reactions.owed and not self.is_last:  # A command that sealing brings may share them.
+        if self._reactions.owed and not self.is_ending:  # A command that sealing brings may share them.
             _native.without_traps(self._react_to_series, ())
-        if self.failures.held is not None and not self.is_last and (self.failures.spoiled or not self.pauses.paused):
+        if self.failures.held is not None and not self.is_ending and (self.failures.spoiled or not self.pauses.paused):
             self.raise_held()
         if self._schedules.waiting:
             self._revise_actions(self.timeline.step + (not self.timeline.untimed_call))
-        return NOTHING if self.is_last or self.pauses.paused else self.take_effects()
+        return NOTHING if self.is_ending or self.pauses.paused else self.take_effects()
 
     def note_cost(self, batch_s: float) -> None:
         """Make the receipts add up to no more than this. Their clock runs on while other processes have the core."""
         if (total_s := sum([it.cost_s for it in self._fates.unwritten])) > batch_s:
             for receipt in self._fates.unwritten:
                 receipt.cost_s *= batch_s / total_s
+
+    def add_cost(self, aftermath_s: float) -> None:
+        """Share among this boundary's receipts what the solver has spent because of them."""
+        for receipt in self._fates.unwritten if aftermath_s else ():
+            receipt.cost_s += aftermath_s / len(self._fates.unwritten)
 
     def tell_paused(self) -> None:
         """Let the agent read the new receipts of a run that stands. They have cost its steps nothing."""
@@ -283,26 +340,25 @@ class Commands:
         if not self._reactions.effects:
             return NOTHING
         effects, self._reactions.effects = frozenset(self._reactions.effects), set()
-        self._bindings.end_bounds()  # These effects may be those of an earlier boundary.
+        if not self.verdicts.proposal:  # The solver has yet to act on them, even if they are an earlier boundary's.
+            self._bindings.end_bounds()
         return effects
 
-    def publish(self, time: float, aftermath_s: float = 0.0) -> bool:
+    def publish(self, time: float) -> bool:
         """Call it in `publish`, before anything is shown. Collective. True if there are receipts for the agent.
 
         Timed actions from before format 4 run here if `apply` was given no time. The next returns their effects.
-        `aftermath_s` is what the solver has spent on those that the last one returned.
         """
+        published = after(self.phase, PUBLISH, self.timeline.step)
         if self._outcomes.diverged:
             raise UsageError(self._outcomes.diverged)
-        for receipt in self._fates.unwritten:
-            receipt.cost_s += aftermath_s / len(self._fates.unwritten)
         if self.timeline.time is None:
             self.timeline.time = time
             self._compare_times()
             if self._due_actions():
                 self._run_batch(0)
                 self.raise_held()
-        self._published = True
+        self.phase = published
         if self._outcomes.to_retime:
             self._outcomes.revise_times()
         if self._repeats.steps and self._repeats.follows_solver(self.timeline.step) and self._has_next(0):
@@ -316,7 +372,7 @@ class Commands:
     @property
     def saves_together(self) -> bool:
         """The ranks meet even if there is no track, so that a solver which saves on only some finds out at once."""
-        is_over = self._closing or self.is_last or self._outcomes.diverged or self.failures.spoiled
+        is_over = self.is_ending or self._outcomes.diverged or self.failures.spoiled
         return self.is_called_together and self._comm.size > 1 and not (is_over or self.applying)
 
     def checkpoint(
@@ -362,7 +418,8 @@ class Commands:
 
     def apply_rest(self) -> frozenset[str]:
         """In the last `apply`: seal the log, apply all that it has acked, and return the effects. Collective."""
-        if self.is_last and not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
+        if self.is_ending and not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
+            self.move(SEAL)
             self._drain()
         if self._reactions.owed:
             _native.without_traps(self._react_to_series, ())
@@ -373,7 +430,6 @@ class Commands:
         """Repeat what an earlier `close` applied here, and apply what the last `apply` has not. Collective."""
         if self._outcomes.diverged:
             return
-        self._closing = True
         self._sealer.share_takeover()
         if self._has_next(0):
             self._run_batch(0)
@@ -423,7 +479,6 @@ class Commands:
             )
 
     def _drain(self) -> None:
-        self._draining = True
         self._sealer.share_takeover()
         self._sealer.seal(self.step, len(self._repeats.steps))
         if self._sealer.sealed and self._has_next(self.ledger.have):
@@ -456,9 +511,13 @@ class Commands:
         return self._is_past(self._held_until)
 
     @property
+    def _closing(self) -> bool:
+        return self.phase is CLOSED
+
+    @property
     def _unseen_step(self) -> int:
         """The first that no client can have seen. They see this one while the run stands or ends."""
-        return self.timeline.step + (self._draining or self.pauses.paused)
+        return self.timeline.step + (self.phase >= SEALED or self.pauses.paused)
 
     def _is_past(self, held_until: float) -> bool:
         return self._unseen_step > max(held_until, self._repeated_at, self._repeats.acted_step)
@@ -484,7 +543,7 @@ class Commands:
         No other may wait: after `apply`, a solver reads its parameters, and may take its fields back.
         """
         saved = self._repeats.peek()
-        if self._published or self._closing or not self._repeats.follows_solver(self.timeline.step):
+        if self.phase in (PUBLISHED, FINISHED, CLOSED) or not self._repeats.follows_solver(self.timeline.step):
             return False
         command = decode_command(self.ledger.pending[0].body)
         if not saved or saved.status not in RAN or not (command.key or command.name == GROUP):
@@ -497,19 +556,22 @@ class Commands:
         ledger.batches += 1
         self.changes += 1
         self.timeline.forget_least()
-        self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps))
+        self._applier.doubt_bindings()
         self.applying = True
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
-            self._fates.settle()
         finally:
-            self.applying = False
+            self.applying = self.verdicts.more_follow = False
             self._acting = 0
+            self.tentative.take_back()
         if self._outcomes.repeated:
             self._outcomes.compare_with_log()
 
     def _run_all(self, last: int, allowed_s: float) -> None:
         comm = self._comm
+        if self.tentative.passed and self._due_actions():
+            self.verdicts.note_change()
+            self.tentative.take_back()
         self._outcomes.start_timing()
         while self._repeats.steps and self._repeats.is_overdue(self.timeline.step):
             self._apply_entry(overdue=True)
@@ -518,12 +580,16 @@ class Commands:
         if self._attempt != 1:
             self._run_firings()
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
-        while self._has_next(last):
+        may_share = True
+        while self.tentative.passed or self._has_next(last):
             if self._reactions.owed:
                 self._react_to_series(decode_command(self.ledger.pending[0].body))
-            if not (command := self._apply_writes(last) or self._apply_entry()):
+            if may_share and not self.tentative.passed and self.ledger.applied + 1 != self.tentative.stopped_at:
+                may_share = self._share_a_vote(last)
+            self.verdicts.more_follow = self.ledger.applied + 1 < last and not self._repeats.steps
+            if not (command := self._apply_entry(passed=self.tentative.take() if self.tentative.passed else None)):
                 continue
-            if not (command.key or self._draining) and self._outruns_pace(command):
+            if not (command.key or self.phase >= SEALED) and self._outruns_pace(command):
                 last = 0
             is_timed = watch and self._runs_solver(command) and any(map(self._runs_solver, self._commands_until(last)))
             if watch and is_timed and watch.is_up():
@@ -532,47 +598,39 @@ class Commands:
     def _runs_solver(self, command: Command) -> bool:
         """Whether it runs a handler or a reaction now."""
         if command.key:
-            return not command.builtin or self._reactions.follow(command.effects)
+            return not (command.builtin or command.queued) or self._reactions.follow(command.effects)
         return command.name == GROUP and any(map(self._runs_solver, command.of_objects))
 
     def _commands_until(self, last: int) -> Iterator[Command]:
         return (decode_command(it.body) for it in islice(self.ledger.pending, max(last - self.ledger.applied, 0)))
 
-    def _apply_writes(self, last: int) -> Command | None:
-        """Apply the next entries with one vote, if there are several that can share it. Returns the last of them."""
-        if last < self.ledger.applied + 2 or len(writes := self._writes_to_try(last)) < 2:
-            return None
-        costs_s, results = [], []
-        try:
-            for index, write in enumerate(writes, self.ledger.applied + 1):
-                self._acting = index
-                goes_on = self._applier.try_write(write)
-                costs_s.append(self._outcomes.lap_s())
-                if not goes_on:
-                    break
-            results = self._applier.end_trial(len(writes))
-        finally:
-            self._applier.put_back_trial(len(results) < len(writes))
-            self._acting = 0
-        command = None
-        self._reactions.ignores_stop = False
-        for write, result, cost_s in zip(writes, results, costs_s, strict=False):
-            self._reactions.run(write.effects)
-            command = self._apply_entry(result=result, cost_s=cost_s)
-        return command
+    def _share_a_vote(self, last: int) -> bool:
+        """Run the next entries tentatively, if several of them would each need a vote. False if some rank stopped."""
+        if last < self.ledger.applied + 2 and len(self._repeats.steps) < 2:
+            return True
+        if sum(map(self._applier.needs_vote, commands := self._sharing_a_vote(last))) < 2:
+            return True
+        self.verdicts.note_change()
+        self._comm.minimum(votes := np.array(self.run_tentatively(commands)))
+        return self.tentative.count(votes.tolist())
 
-    def _writes_to_try(self, last: int) -> list[Command]:
-        """The next entries, as far as they are new, due, and run nothing of the solver's but `on_edit`."""
-        writes = []
-        count = 0 if self._repeats.steps else min(last - self.ledger.applied, _TRIAL_WRITES_MAX)
+    def _sharing_a_vote(self, last: int) -> list[Command]:
+        """The next entries, as far as they are due and may be tried. Only the last may run a handler or a reaction."""
+        repeats = self._repeats
+        if repeats.steps:
+            count = repeats.succeeded_at(self.timeline.step, COMMANDS_MAX)
+        else:
+            count = min(max(last - self.ledger.applied, 0), COMMANDS_MAX)
+        commands = []
         for entry in islice(self.ledger.pending, count):
-            if entry.index in self.payloads.skipped or not self._applier.may_try(write := decode_command(entry.body)):
+            if entry.index in self.payloads.skipped or not self._applier.may_try(command := decode_command(entry.body)):
                 break
-            is_held = self._attempt > 1 and not self._is_past(self._repeats.held_until(entry))
-            if is_held or not self._reactions.by_effect.keys().isdisjoint(("applied", *write.effects)):
+            if self._attempt > 1 and not (repeats.steps or self._is_past(repeats.held_until(entry))):
                 break
-            writes.append(write)
-        return writes
+            commands.append(command)
+            if self._runs_solver(command):
+                break
+        return commands
 
     def _react_to_series(self, coming: Command | None = None) -> None:
         """Run the reactions that series are owed, before the `coming` command.
@@ -603,8 +661,8 @@ class Commands:
         known = pace.step_s and first and first.step < self.timeline.step_before
         return not known and self._schedules.may_overload(pace)
 
-    def _apply_entry(self, overdue: bool = False, result: Result | None = None, cost_s: float = 0.0) -> Command | None:
-        """Returns it, unless it is repeated at its saved step. With a `result`, it has already run, in `cost_s`."""
+    def _apply_entry(self, overdue: bool = False, passed: Passed | None = None) -> Command | None:
+        """Returns it, unless it is repeated at its saved step."""
         saved = self._repeats.take() if self._repeats.steps else None
         if saved and self._repeats.is_old_closing(saved) and saved.status != "skipped":
             self._outcomes.warn_of_closing(saved, overdue, self._closing)
@@ -615,10 +673,12 @@ class Commands:
                 self._run_actions()
         entry = self.ledger.advance()
         index = entry.index
-        command = decode_command(entry.body)
+        command = passed.command if passed else decode_command(entry.body)
         self._names.append(name_of(client_in_log(command.user, command.client), command.seq))
         step = saved.step if saved and index in self.payloads.skipped else self.timeline.step
-        if index in self.payloads.skipped:
+        if passed:
+            result = self._finish(passed, saved)
+        elif index in self.payloads.skipped:
             self._skipped.add(index)
             result = Result("skipped", True)
             saved = None
@@ -638,7 +698,7 @@ class Commands:
             result = self._order(index, command, saved)
         elif not command.key and "alarm" in command.args and (ending := self._fire(index, command)):
             result = ending
-        elif result is None:
+        else:
             arrays = self.payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
         self._repeated_at = self.timeline.step if saved else self._repeated_at
@@ -651,7 +711,7 @@ class Commands:
                 receipt.step, receipt.time = saved.step or 0, saved.time
             else:
                 receipt.closing = self._closing
-        receipt.cost_s = cost_s
+        receipt.cost_s = passed.cost_s if passed else 0.0
         self._outcomes.note(receipt, saved)
         if command.key or command.name == GROUP:
             self._timings.note(command, receipt, self.pauses.paused)
@@ -661,6 +721,19 @@ class Commands:
             self._kinds.update(command.kinds & KINDS)
             self._run_actions(self.timeline.before if overdue else None)
         return None if saved else command
+
+    def _finish(self, passed: Passed, saved: Outcome | None) -> Result:
+        """Do what had to wait for the vote."""
+        command = passed.command
+        if passed.result is None:
+            return self._run(command, (), saved, command.format, is_checked=True)
+        if passed.hand_over:
+            passed.hand_over()
+        self._reactions.ignores_stop = saved is not None and self._repeats.was_outlived(saved)
+        result = self._applier.react(command, passed.result)
+        if self._plans.held:
+            self._plans.note_run(command, result)
+        return result
 
     def _would_apply(self, command: Command, rejection: Outcome) -> bool:
         """Whether it was rejected for what other entries had left in force, and a skip has since changed that."""
@@ -673,13 +746,15 @@ class Commands:
     def _rules_of(self, index: int, entry: Command) -> int:
         return entry.format or (3 if entry.after_step is not None else 1 if index <= self._of_format_1 else 2)
 
-    def _run(self, command: Command, arrays: Arrays, saved: Outcome | None, rules: int) -> Result:
+    def _run(
+        self, command: Command, arrays: Arrays, saved: Outcome | None, rules: int, is_checked: bool = False
+    ) -> Result:
         self._reactions.ignores_stop = saved is not None and self._repeats.was_outlived(saved)
         if rules < VETTED_FORMAT and (not saved or saved.status == "failed"):  # Those releases gave them read-only.
             for array in arrays:
                 array.flags.writeable = False
         firm = saved if saved and self._repeats.is_firm(saved) else None
-        result = self._applier.run(self._for_present_objects(command, saved, rules), arrays, rules, firm)
+        result = self._applier.run(self._for_present_objects(command, saved, rules), arrays, rules, firm, is_checked)
         if self._plans.held:
             self._plans.note_run(command, result)
         return result
@@ -780,7 +855,7 @@ class Commands:
         time = self._plans.read_time((self.timeline.time_before, self._given_time), meets_anyway)
         if time is None:
             return
-        self._applier.begin_batch(several=False)
+        self._applier.doubt_bindings()
         self.applying = True
         try:
             for index in list(self._plans.running):
@@ -805,7 +880,7 @@ class Commands:
     def _pause(self, command: Command, saved: Outcome | None) -> Result:
         """One that is only being repeated holds nothing up."""
         if not saved:
-            if reason := self.pauses.objection(command, self.is_last or self._closing):
+            if reason := self.pauses.objection(command, self.is_ending):
                 return refusal(Cause.PAUSE, reason)
             self.pauses.obey(command, self.step)
         return Result("applied", True)

@@ -3,6 +3,8 @@
 They meet straight after each handler, and after its reactions. So a rank on which one has raised goes on to nothing
 else while the others may still be inside. If those are in `steering.agree`, that call meets this one and raises, and
 the run goes on. Nothing can fetch them out of a collective of the solver's own, so then the watchdog ends the job.
+
+Inside `end_step`, the meeting after a batch's last change also carries the solver's proposal.
 """
 
 from __future__ import annotations
@@ -10,6 +12,7 @@ from __future__ import annotations
 import math
 import zlib
 from collections.abc import Iterable
+from contextlib import suppress
 
 import numpy as np
 from msgspec import Struct
@@ -20,6 +23,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.shortfall import Shortfall
 from livesteer.rank.collectives.comm import Communicator, from_first
 from livesteer.rank.collectives.failures import Failures
+from livesteer.rank.collectives.proposal import Proposal
 from livesteer.rank.log.fates import read_vote, vote_for
 from livesteer.wire import codec
 
@@ -54,17 +58,25 @@ def refusal(cause: Cause, error: str) -> Result:
 
 
 class Verdicts:
-    """Every method is collective."""
+    """Every method that takes or gives an outcome is collective."""
 
     def __init__(self, comm: Communicator, failures: Failures) -> None:
+        self.proposal: Proposal | None = None  # There is one inside `end_step`.
+        self.more_follow = False  # True if the batch will go on after the command that is running.
         self._comm = comm
         self._failures = failures
         self._deserted = False  # True if `agree` has raised here only because the command had failed elsewhere.
 
+    def note_change(self) -> None:
+        """Call it on all ranks when the solver's state may change."""
+        if self.proposal:
+            self.proposal.least = None
+
     def agree(self, value: float) -> float:
         """`Steering.agree`, for a handler or a reaction. Its reduction has the shape of `conclude`'s."""
         is_number = value == value
-        self._comm.minimum(votes := np.array([value if is_number else 0.0, is_number, math.inf, -1.0], float))
+        own = [value if is_number else 0.0, is_number, math.inf, -1.0, *self._proposed(False)]
+        self._comm.minimum(votes := np.array(own, float))
         if votes[2] < math.inf:
             fate, rank = read_vote(votes[2])
             why = {"failed": "has raised", "deleted": "lacks the object"}.get(fate, "has returned without calling it")
@@ -72,8 +84,9 @@ class Verdicts:
             raise UsageError(f"agree can't finish in this command, since rank {rank} {why}")
         return float(votes[0]) if votes[1] else math.nan
 
-    def conclude(self, own: Result) -> Result:
-        """Decide the fate of a command that has just run the solver's code."""
+    def conclude(self, own: Result, is_done: bool = False) -> Result:
+        """Decide the fate of a command that has just run the solver's code. It `is_done` if that was the last of it."""
+        proposed = self._proposed(is_done and not (self.more_follow or self._deserted or own.fate == "failed"))
         if self._deserted:
             own, self._deserted = Result("applied"), False
         vote = vote_for(own.fate, self._comm.rank)
@@ -81,11 +94,13 @@ class Verdicts:
             self._failures.watch(own.error)
         try:
             while True:  # Ranks that are in `agree` will come again.
-                self._comm.minimum(votes := np.array([math.inf, 1.0, vote, 0.0], float))
+                self._comm.minimum(votes := np.array([math.inf, 1.0, vote, 0.0, *proposed], float))
                 if not votes[3]:
                     break
         finally:
             self._failures.relax()
+        if self.proposal:
+            self.proposal.least = votes[5:].tolist() if votes[4] else None
         fate, rank = read_vote(votes[2])
         if fate != "failed":
             return replace(own, fate=fate, decided=True)
@@ -121,3 +136,12 @@ class Verdicts:
     def on_all(self, here: bool) -> bool:
         self._comm.minimum(votes := np.array([float(here)]))
         return bool(votes[0])
+
+    def _proposed(self, asks: bool) -> list[float]:
+        """Whether this rank has proposed, and then the proposal's words."""
+        if not (proposal := self.proposal):
+            return []
+        with suppress(Exception):  # It is asked again after the batch, where no other rank is left in a command.
+            if asks and len(words := proposal.ask()) == proposal.width:
+                return [1.0, *words]
+        return [0.0] * (1 + proposal.width)

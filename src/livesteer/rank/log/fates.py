@@ -1,7 +1,6 @@
 """The ranks decide each command's fate together, so that any one of them, or a checkpoint, can tell it.
 
-Most are decided as they run (applier.py). The rest are built-in writes that needed no vote. They stay *open* until
-their batch ends, and share one reduction there. So no fate is open while the solver has control.
+Each is decided as its command runs, so none is open while the solver has control.
 """
 
 from __future__ import annotations
@@ -10,12 +9,10 @@ from collections import deque
 from collections.abc import Callable
 from heapq import heappop, heappush
 
-import numpy as np
 from msgspec.structs import replace
 
 from livesteer.frames.receipts import KEPT, ReceiptRings
-from livesteer.model.entries import FATES, Cause, Fate, Outcome
-from livesteer.rank.collectives.comm import Communicator
+from livesteer.model.entries import FATES, Fate, Outcome
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
 _RANKS_MAX = 1 << 20
@@ -34,11 +31,9 @@ def read_vote(vote: float) -> tuple[Fate, int]:
 class Fates:
     """`known` are a checkpoint's outcomes, which later checkpoints pass on."""
 
-    def __init__(self, comm: Communicator, rings: ReceiptRings | None, known: list[Outcome]) -> None:
+    def __init__(self, rings: ReceiptRings | None, known: list[Outcome]) -> None:
         self.unwritten: list[Receipt] = []  # These receipts wait for the model time.
-        self._comm = comm
         self._rings = rings
-        self._open: list[Receipt] = []
         self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
         # All of this attempt's revisions are kept, since nothing limits how many the log may lack.
         self._revisions: list[Receipt] = []
@@ -50,25 +45,10 @@ class Fates:
     def note(self, receipt: Receipt) -> None:
         self.unwritten.append(receipt)
         (self._revisions if receipt.revises else self._kept[receipt.series]).append(receipt)
-        if not receipt.decided:
-            self._open.append(receipt)
 
     def watch(self, receipt: Receipt) -> None:
         """This one of the actions' series changes a saved outcome. No gateway would miss it if it were lost."""
         heappush(self._watched, (receipt.number, receipt))
-
-    def settle(self) -> None:
-        """Decide all that are open. Collective, unless there are none."""
-        receipts, self._open = self._open, []
-        if not receipts:
-            return
-        self._comm.minimum(votes := np.array([vote_for(it.fate, self._comm.rank) for it in receipts], np.float64))
-        for receipt, vote in zip(receipts, votes.tolist(), strict=True):
-            receipt.fate, rank = read_vote(vote)
-            receipt.decided = True
-            if receipt.fate == "failed":
-                receipt.raised = (*receipt.raised, rank)
-                receipt.cause = Cause.HANDLER
 
     def write(self, time: float | None) -> None:
         """Let the agent read the receipts that are new."""
@@ -82,7 +62,7 @@ class Fates:
                 self.on_overwritten(shared(heappop(self._watched)[1]))
 
     def outcomes(self) -> list[Outcome]:
-        """The newest, as all ranks know them once they are settled: revisions, then of actions, then of entries."""
+        """The newest, as all ranks know them: revisions, then of actions, then of entries."""
         return [shared(it) for it in (*self._revisions, *self._kept[ACTIONS], *self._kept[ENTRIES])]
 
 
@@ -90,7 +70,4 @@ def shared(it: Receipt | Outcome) -> Outcome:
     """Without what only this rank knows. The last rank in `raised` is the first on which anything raised."""
     if isinstance(it, Outcome):
         return it
-    if it.raised:
-        is_own = it.fate == "failed" and it.changed is None  # Its fate was compared only after its batch.
-        it = replace(it, raised=it.raised[-1:], error="" if is_own else it.error)
-    return it.outcome(whole=False)
+    return (replace(it, raised=it.raised[-1:]) if it.raised else it).outcome(whole=False)

@@ -15,6 +15,7 @@ import math
 import re
 from collections import deque
 from collections.abc import Iterable
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from livesteer.model.errors import UsageError
 from livesteer.rank.log.ledger import decode_command
 
 FINAL = ("rejected", "deleted", "cancelled")  # a client has been told that it never applies
+SUCCEEDED = ("applied", "partial", "missed")
 _OLD_PART = re.compile(r"command (\d+) of \d+: ")
 _OLD_UNDONE = "; those before it were taken back"
 
@@ -90,6 +92,14 @@ class Repeats:
             return None
         time = self._times[0] if self._times else None
         return self._outcomes.get(self._index) or Outcome(self._index, self.steps[0], time=time)
+
+    def succeeded_at(self, step: int, count_max: int) -> int:
+        """How many of the next entries simply ran at this step, in its `apply`, and did not fail."""
+        for count, saved_step in enumerate(islice(self.steps, count_max)):
+            saved = self._outcomes.get(self._index + count)
+            if saved_step != step or (saved and (saved.status not in SUCCEEDED or saved.closing or saved.moved)):
+                return count
+        return min(len(self.steps), count_max)
 
     def take(self) -> Outcome | None:
         if saved := self.peek():

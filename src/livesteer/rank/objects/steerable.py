@@ -28,6 +28,7 @@ _COST_S_MAX = 86_400
 class Handler(NamedTuple):
     apply: Callable[..., int | None]
     check: Callable[..., Any] | None = None
+    queue: deque[dict[str, Any]] | None = None  # A request's arguments go here.
 
 
 class Frames(Protocol):
@@ -108,9 +109,14 @@ class Steerable:
         return declare if handler is None else declare(handler)
 
     def request(
-        self, check: Callable[..., Any], *, name: str | None = None, effects: Sequence[str] = ()
+        self, check: Callable[..., Any], *, name: str | None = None, effects: Sequence[str] = (), cost_s: float = 0.0
     ) -> deque[dict[str, Any]]:
-        """Declare a command that has a check and no handler. The arguments of each accepted call join the queue."""
+        """Declare a command that has a check and no handler. Its calls are handed to the solver, in the queue.
+
+        The check takes a target and the command's parameters, and may return how many pieces the call concerns here.
+        If it raises on no rank, all get the arguments as a dict. It must not communicate or change anything.
+        For a call that can't wait, it may return a function on all ranks. That then runs as the call's handler.
+        """
         queue: deque[dict[str, Any]] = deque()
 
         @wraps(check)
@@ -120,7 +126,9 @@ class Steerable:
             queue.append(arguments)
             return found
 
-        self.command(hand_over, name=name, effects=effects, check=check, cost_s=0)
+        self.command(hand_over, name=(name := name or check.__name__), effects=effects, check=check, cost_s=cost_s)
+        self._redeclare(commands=self.spec.commands | {name: replace(self.spec.commands[name], queued=True)})
+        self.handlers[name] = self.handlers[name]._replace(queue=queue)
         return queue
 
     def view(self, name: str, path: str) -> None:
@@ -148,6 +156,13 @@ class Steerable:
     @property
     def is_unfinished(self) -> bool:
         return self._publisher.bindings.unfinished
+
+    def count_of(self, pieces: Any) -> int | None:
+        """The number of pieces that a handler or a request's check means by what it has returned."""
+        try:
+            return self._PIECES_UNSAID if pieces is None else int(pieces)
+        except (TypeError, ValueError, OverflowError) as error:
+            raise UsageError(f"the handler must return a count of pieces or None, not {brief(pieces)}") from error
 
     def commanded(self) -> None:
         """A command has changed something here, and perhaps the memory of any other object."""
@@ -193,10 +208,7 @@ class Steerable:
                 pieces = handle(target, **arguments)
             finally:
                 self.commanded()
-            try:
-                return self._PIECES_UNSAID if pieces is None else int(pieces)
-            except (TypeError, ValueError, OverflowError) as error:
-                raise UsageError(f"the handler must return a count of pieces or None, not {brief(pieces)}") from error
+            return self.count_of(pieces)
 
         return counted
 

@@ -1,0 +1,56 @@
+"""The numbers that a solver reduces at the end of a step, such as its next dt.
+
+They ride in whichever reduction comes after the step's last change. That is the ballot's, unless a handler or a
+reaction runs after it. A minimum over NaN depends on the order of the ranks, so each number has a second word, which
+says whether it is one.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from math import nan
+from typing import Any
+
+import numpy as np
+
+from livesteer.model.errors import UsageError
+from livesteer.model.region import brief
+from livesteer.rank.collectives.comm import Communicator
+
+
+class Proposal:
+    """For one boundary. `least` holds the reduced words, or None while no reduction has seen the present state."""
+
+    __slots__ = ("_is_single", "_propose", "least", "width")
+
+    def __init__(self, propose: Callable[[], Any]) -> None:
+        self.least: Sequence[float] | None = None
+        self.width = 0  # The ballot has had so many of its words.
+        self._propose = propose
+        self._is_single = True
+
+    def ask(self) -> list[float]:
+        """This rank's words."""
+        given = self._propose()
+        if type(given) is float:
+            self._is_single = True
+            return [given, 1.0] if given == given else [0.0, 0.0]
+        numbers = np.asarray(given)
+        if numbers.dtype.kind not in "fiub" or numbers.ndim > 1:
+            raise UsageError(f"end_step's function must return a number or a list of numbers, not {brief(given)}")
+        self._is_single = not numbers.ndim
+        values = numbers.astype(np.float64).ravel().tolist()
+        return [it if it == it else 0.0 for it in values] + [float(it == it) for it in values]
+
+    def reduce(self, comm: Communicator) -> None:
+        """In a reduction of its own. Collective."""
+        comm.minimum(words := np.array([*self.ask(), 0.0]))  # A communicator need not take an empty array.
+        self.least = words.tolist()[:-1]
+
+    def value(self) -> Any:
+        least = self.least
+        assert least is not None
+        if self._is_single:
+            return least[0] if least[1] else nan
+        count = len(least) // 2
+        return np.where(least[count:], least[:count], nan)

@@ -1,0 +1,115 @@
+"""Runs commands before the vote on them, so that many share one reduction, and that can be the solver's own.
+
+Only what can be wholly taken back runs so: built-in writes to arrays in this process's memory, and sets of parameters.
+A request runs only its check. The list may end with a command that has a handler, whose check then shares the vote.
+
+All ranks are given the same list, and each votes one word for each command. A rank that can't do one, for any reason,
+stops there. The commands before the first at which any rank stopped stand. The ranks take back the rest, and the one at
+which they stopped then runs alone (applier.py), where its failure is explained. So nothing here decides a failure.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from livesteer.model.entries import FATES, Command
+from livesteer.rank.collectives.failures import Failures
+from livesteer.rank.commands.applier import Applier, Tried
+from livesteer.rank.commands.verdicts import Result
+
+COMMANDS_MAX = 256  # in one list
+_BYTES_MAX = 32 << 20  # A rank that keeps so much of what it has overwritten stops.
+# A vote is one of these, or else the place in FATES of how the command has ended here.
+STOPPED, _CHECKED = -2.0, -1.0
+_VOTES = {fate: float(place) for place, fate in enumerate(FATES)}
+
+
+class Passed(NamedTuple):
+    """A command that the vote has let stand. It has no `result` if it has only been checked, and has yet to run."""
+
+    command: Command
+    result: Result | None
+    hand_over: Callable[[], object] | None  # It gives a request's arguments to the solver.
+    cost_s: float
+
+
+class Tentative:
+    """`run` and then `count` fill `passed`, which the batch empties in the log's order with `take`."""
+
+    def __init__(self, applier: Applier, failures: Failures, lap_s: Callable[[], float]) -> None:
+        self.index = 0  # The command with this index is running.
+        self.stopped_at = 0  # Some rank has stopped at the command with this index, so it is to run alone.
+        self.passed: deque[Passed] = deque()
+        self._applier = applier
+        self._failures = failures
+        self._lap_s = lap_s
+        self._commands: Sequence[Command] = ()
+        self._first = 0
+        self._done: deque[tuple[Tried, float]] = deque()  # Each one that this rank could take back, with its cost.
+
+    def run(self, commands: Sequence[Command], first: int, may_run: bool = True) -> list[float]:
+        """Returns this rank's votes. `first` is the index of the first command."""
+        self._commands, self._first = commands, first
+        votes = [STOPPED] * len(commands)
+        kept_bytes = 0
+        try:
+            for place, command in enumerate(commands):
+                if not may_run and (command.builtin or command.queued):  # A handler's check may communicate.
+                    continue
+                self.index = first + place
+                tried = self._applier.try_out(command)
+                if not may_run:
+                    break
+                self._done.append((tried, self._lap_s()))
+                if tried.result:
+                    votes[place] = _VOTES[tried.result.fate]
+                elif tried.is_checked:
+                    votes[place] = _CHECKED
+                kept_bytes += tried.originals.nbytes if tried.originals else 0
+                may_run = tried.result is not None and kept_bytes < _BYTES_MAX
+        finally:
+            self.index = 0
+        return votes
+
+    def count(self, votes: Sequence[float]) -> bool:
+        """Take back what doesn't stand. True, on all ranks, if none can have had anything to take back."""
+        for command, vote, (tried, cost_s) in zip(self._commands, votes, self._done, strict=False):
+            if vote == STOPPED or vote >= _VOTES["deleted"]:
+                break
+            self._applier.note_declared(command)
+            if vote == _CHECKED:
+                self.passed.append(Passed(command, None, None, cost_s))
+                break
+            assert tried.result
+            result = replace(tried.result, fate=FATES[int(vote)], decided=True)
+            self.passed.append(Passed(command, result, tried.hand_over, cost_s))
+        self._take_back(len(self.passed))
+        if len(self.passed) < len(self._commands):
+            self.stopped_at = self._first + len(self.passed)
+        return len(self.passed) == len(self._commands)
+
+    def take(self) -> Passed:
+        """The first of those that have passed. It can no longer be taken back."""
+        self._done.popleft()
+        return self.passed.popleft()
+
+    def take_back(self) -> None:
+        """All that have not been taken."""
+        self.passed.clear()
+        self._take_back(0)
+
+    def _take_back(self, kept: int) -> None:
+        while len(self._done) > kept:
+            if originals := self._done.pop()[0].originals:
+                with suppress(Exception):  # `on_edit` has already let these very rows be written.
+                    originals.prepare()
+                try:
+                    originals.put_back_cells()
+                    originals.put_back_values()
+                except Exception as failure:
+                    self._failures.hold(failure, spoils=True)
