@@ -50,6 +50,7 @@ class Setting:
     work: float = 1.0
     pad_ms: float = 0.0  # the CPU time to which each rank's stencil is padded, for lockstep
     collective_ms: float = 0.0  # added to each collective of the ranks, in a stage
+    three_calls: bool = False  # Saltmarsh ends its steps with agree, apply and publish, in a stage
 
     @property
     def ranks(self) -> int:

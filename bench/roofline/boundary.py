@@ -69,9 +69,9 @@ def _be_rank(options: dict[str, Any]) -> None:
         return mesh(steering, name, cells=[WIDER * it for it in cells], domain=[WIDER * it for it in domain], **rest)
 
     def timed(call: Callable[..., Any]) -> Callable[..., Any]:
-        def timing(*args: Any) -> Any:
+        def timing(*args: Any, **named: Any) -> Any:
             began = time.thread_time()
-            result = call(*args)
+            result = call(*args, **named)
             spent_s[0] += time.thread_time() - began
             return result
 
@@ -80,7 +80,8 @@ def _be_rank(options: dict[str, Any]) -> None:
     class Timed(Steered):
         def declare(self, model: Any) -> None:
             super().declare(model)
-            self.agree, self.apply_and_publish = timed(self.agree), timed(self.apply_and_publish)
+            for name in {"agree", "apply_and_publish", "end_step"} & set(dir(self)):
+                setattr(self, name, timed(getattr(self, name)))
 
     def note(_boundary: Any) -> None:
         boundaries.append((time.time(), spent_s[0], applied[0]() - applied[1]))

@@ -47,6 +47,7 @@ WARM_UP_S = 2.0
 @click.option("--work", type=click.FloatRange(1, 1e4), default=1.0, help="Saltmarsh's, to set the step time.")
 @click.option("--pad-ms", type=SECONDS, default=0.0, help="The CPU time of each rank's stencil in the case lockstep.")
 @click.option("--collective-ms", type=SECONDS, default=0.0, help="Add this to each collective of the ranks.")
+@click.option("--three-calls", is_flag=True, help="End each step with agree, apply and publish, in place of end_step.")
 @click.option("--port", type=click.IntRange(1, 65_000), default=7100, help="It takes this port, and some after it.")
 def stage(folder: Path, hosts: str, index: int, out: Path, data: Path, runs: list[str], **given: Any) -> None:
     """Run on separate machines. Start this on each, with the same options but for --index, within ten minutes.

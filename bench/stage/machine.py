@@ -75,7 +75,7 @@ class Machine:
         port = script.port + FIRST_RANK_PORT
         place = {"ranks": script.ranks, "first_rank": ranks[0], "local_ranks": len(ranks), "pin": tuple(pin)}
         links = {"coordinator": f"{nodes[0]}:{port - 1}", "listen": self.host, "base_port": port}
-        run = {"steps": 0, "witness": True, "step_log": self._data / "steps"}
+        run = {"steps": 0, "witness": True, "step_log": self._data / "steps", "three_calls": setting.three_calls}
         own = "{}:{}".format(*script.follower), str(setting.pad_ms), str(setting.collective_ms)
         self._spawn("ranks", cores, "bench.solver", *own, *flags(setting.solver(0) | place | links | run))
         return cores[len(pin) :] if setting.placement == "spare" else pin
