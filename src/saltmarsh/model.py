@@ -123,6 +123,12 @@ class Model:
         self.comm.minimum(value)
         return float(value[0])
 
+    def end_step(self, propose: Callable[[], float], last: bool) -> tuple[float, bool]:
+        """With no steering: the least that any rank proposes, and whether any has made this the last step."""
+        self.gauges.record(self.step)
+        self.comm.minimum(votes := np.array([propose(), -float(last)]))
+        return float(votes[0]), bool(votes[1])
+
     def refresh_dt(self, noted: bool = False) -> None:
         """Call after changing the level, the velocity or the bed. Collective.
 
@@ -144,7 +150,7 @@ class Model:
             hit = inside.any(axis=(1, 2))
             yield block[hit], inside[hit], x[hit], y[hit]
 
-    def _patches_in(self, region: Area) -> np.ndarray:
+    def patches_in(self, region: Area) -> np.ndarray:
         """One cell settles it for all but those on the region's edge."""
         if not len(near := self._near(region)):
             return near
@@ -154,7 +160,7 @@ class Model:
 
     def hold(self, region: Area, hold_steps: int | None) -> int:
         """Ask the next regrid to make the region one level finer, and keep it so. Returns the patches touched here."""
-        table, which = self.patches.table, self._patches_in(region)
+        table, which = self.patches.table, self.patches_in(region)
         until = FOR_EVER if hold_steps is None else self.step + hold_steps
         if len(which):
             table["floor"][which] = np.minimum(table["level"][which] + 1, FINEST)
@@ -180,7 +186,7 @@ class Model:
 
     def release(self, region: Area, with_siblings: bool = True) -> int:
         """Let later regrids coarsen the region again. Patches merge in fours, so their siblings must go too."""
-        table, which = self.patches.table, self._patches_in(region)
+        table, which = self.patches.table, self.patches_in(region)
         x0, y0, x1, y1 = region.bounds
         self.holds = {
             box: end

@@ -26,7 +26,6 @@ from saltmarsh.turns import Turn
 if TYPE_CHECKING:
     from saltmarsh.steered import Steered
 
-STOP = 0.0  # a dt that no rank needs, so the wish to stop rides in the reduction that each step has anyway
 TURN_STEPS_MAX = 4096  # whose stencil times are kept
 
 Summary = dict[str, Any]
@@ -167,23 +166,18 @@ class Simulation:
         """Agree on dt, apply commands and publish. Returns whether to go on, alike on all ranks."""
         options, model = self._options, self.model
         stopping = self._hook_is_done or self._interrupted() or time.monotonic() > self._deadline
-        dt = STOP if stopping else model.stable_dt()
-        vote = float(self._turn_due() or dt)
-        model.dt = self._active.agree(vote) if self._active else model.least(vote)
-        if model.dt < STOP:
-            self._next_turn, model.dt = Turn(int(model.dt)), model.least(dt)
-        if stopped := model.dt == STOP:
-            model.dt = model.least(model.stable_dt())
-        last = last or stopped or 0 < options.steps <= model.step
-        if self._active:
-            self._active.apply_and_publish(last)
-        else:
-            model.gauges.record(model.step)
+        last = last or stopping or 0 < options.steps <= model.step
+        model.dt, last = (self._active or model).end_step(self._propose, last)
+        if model.dt < 0:
+            self._next_turn, model.dt = Turn(int(model.dt)), model.least(model.stable_dt())
         if self._hook and self._hook(Boundary(model, self._turn)):
             self._hook_is_done = True
         if model.step and model.step % options.checkpoint_every == 0:
             self._save()
         return not last
+
+    def _propose(self) -> float:
+        return float(self._turn_due() or self.model.stable_dt())
 
     def _turn_due(self) -> Turn | None:
         """The turn that rank 0 wants next, if this one is over."""

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from itertools import count
@@ -108,11 +108,9 @@ class Steered:
         self.memory = Memory() if options.frames == "copied" else _MEMORIES[options.frames](self._steering)
         self._bounded = options.bounds and not options.one_field
         self._turns: livesteer.Parameters | None = None
-        self.agree = self._steering.agree
         self.checkpoint = partial(self._steering.checkpoint, together=True)
         self._shown_patches = self._shown_gauges = 0  # the revisions that Livesteer has been given
-        self._refinements: list[tuple[Region, int, int | None]] = []
-        self._has_refined = False  # at this boundary, so dt must be found again
+        self._is_changed = False  # True if a command has changed the water since it was last measured.
         self._is_commanded = False  # True while any edit of a field is a built-in command's.
         self._old_bed: tuple[np.ndarray, np.ndarray] | None = None  # the rows that one is writing, and their values
 
@@ -143,16 +141,14 @@ class Steered:
             self._gauges[name] = partial(self._gauge_column, name)
         self._declare_water_commands(model)
         self._declare_gauge_commands(model)
-        steering.react("regrid", self._refine)
         steering.react("ground", self._follow_bed)
+        steering.on_access(self._show)
         self._show()
 
     def _water_field(self, name: str) -> np.ndarray:
         return self._model.patches.fields[name]
 
     def _gauge_column(self, name: str) -> np.ndarray:
-        if self._is_commanded:  # The run is paused in `apply`, before this step's reading, which will replace this one.
-            self._model.gauges.record(self._model.step)
         return self._model.gauges.table[name]
 
     def _declare_turns(self, seconds: float) -> None:
@@ -164,14 +160,13 @@ class Steered:
         )
 
     def _declare_water_commands(self, model: Model) -> None:
-        @self._water.command(effects=("regrid",), cost_s=COMMAND_S)
         def refine(
             target: livesteer.Mesh,
             region: Region,
             levels: Annotated[int, Param(low=1, high=FINEST)] = 1,
             hold_steps: Annotated[int | None, Param(unit="steps", low=1, high=10**12)] = None,
             now: bool = False,
-        ) -> int:
+        ) -> int | Callable[[], int]:
             """Make a region finer, and keep it so until `hold_steps` have passed or it is released.
 
             One level is left to the next regular regrid if that is only a few steps away, unless it is wanted `now`.
@@ -179,12 +174,15 @@ class Steered:
             apart = model.options.regrid_every
             rides = levels == 1 and apart <= RIDE_STEPS_MAX and (hold_steps is None or hold_steps > apart)
             if now or not rides or self._steering.log_format < 4:  # earlier releases always regridded at once
-                self._refinements.append((region, levels, hold_steps))
-            return model.hold(region, hold_steps)
+                return partial(self._refine_now, region, levels, hold_steps)
+            return len(model.patches_in(region))
+
+        self._refines = self._water.request(refine, effects=("regrid",), cost_s=COMMAND_S)
 
         @self._water.command(cost_s=COMMAND_S)
         def release(target: livesteer.Mesh, region: Region) -> int:
             """Let a refined region coarsen again."""
+            self._take_refines()
             return model.release(region, with_siblings=self._steering.log_format >= 4)
 
         @self._water.command(effects=("dt",), cost_s=COMMAND_S)
@@ -233,47 +231,53 @@ class Steered:
             with self._changing():
                 return model.gauges.delete(id)
 
-    def _refine(self) -> None:
-        if not self._refinements:
-            return
-        self._has_refined = True
+    def _refine_now(self, region: Region, levels: int, hold_steps: int | None) -> int:
         with self._changing():
-            while self._refinements:
-                self._model.deepen(*self._refinements.pop(0))
+            touched = self._model.hold(region, hold_steps)
+            self._model.deepen(region, levels, hold_steps)
+        return touched
+
+    def _take_refines(self) -> None:
+        """Leave those that have been accepted to the next regrid."""
+        while self._refines:
+            asked = self._refines.popleft()
+            self._model.hold(asked["region"], asked["hold_steps"])
 
     def _note_edit(self, name: str, rows: np.ndarray | None) -> None:
         """A write of the bed from before log format 4 has no effect "ground", and so is replayed as it ran."""
         patches = self._model.patches
         patches.note_change(name, rows)
+        self._is_changed |= self._is_commanded
         if name == "bed" and rows is not None and self._is_commanded and self._steering.log_format >= 4:
             self._old_bed = rows, patches.fields["bed"][rows]
 
     def _follow_bed(self) -> None:
         if self._old_bed:
             self._model.follow_bed(*self._old_bed)
+            self._is_changed = True
         self._old_bed = None
 
-    def apply_and_publish(self, last: bool) -> None:
-        """Collective, after `agree`."""
+    def end_step(self, propose: Callable[[], float], last: bool) -> tuple[float, bool]:
+        """As `Model.end_step`, with commands and queries. Collective."""
         model = self._model
-        if looking := last or self._steering.looking:
-            self._show()
+
+        def measure() -> float:
+            if self._is_changed:
+                self._is_changed = False
+                model.patches.measure_changed()
+            model.gauges.record(model.step)
+            self._give_bounds()
+            return propose()
+
         self._is_commanded = True
-        effects = self._steering.apply(model.step, model.time, last=last)
+        dt, effects = self._steering.end_step(model.step, model.time, measure, last=last)
         self._is_commanded = False
         if effects:
             self._read_back()
-        if "dt" in effects or self._has_refined:
-            self._has_refined = False
-            model.refresh_dt(noted=True)
-        model.gauges.record(model.step)
-        if looking and self._bounded:
-            self._water.set_bounds("speed", high=model.speed_bounds)
-        self._steering.publish(model.step, model.time)
+        return dt, "last" in effects
 
     def close(self) -> bool:
         """End the run. Returns whether it repeated commands that an earlier release applied as it closed."""
-        self._show()
         self._is_commanded = True
         effects = self._steering.close()
         self._read_back()
@@ -288,14 +292,19 @@ class Steered:
         try:
             yield
         finally:
-            self._is_commanded = True
+            self._is_commanded = self._is_changed = True
             self._show()
 
     def _read_back(self) -> None:
-        """Built-in commands may have put new values in place of the model's."""
+        """Built-in commands may have put new values in place of the model's, and refines may be waiting."""
+        self._take_refines()
         self._model.breach = {name: self._breach[name] for name in _BREACH}
         if self._turns:
             self._model.timetable = Timetable(*(self._turns[name] for name in Timetable._fields))
+
+    def _give_bounds(self) -> None:
+        if self._bounded:
+            self._water.set_bounds("speed", high=self._model.speed_bounds)
 
     def _show(self) -> None:
         """Give Livesteer whatever has changed."""
@@ -305,6 +314,8 @@ class Steered:
             self._shown_patches = patches.revision
             lo = model.grid.first_cells(patches.key, patches.level)
             water.set_layout(patches.level, lo, lo + model.grid.patch_size, row=patches.row)
+            if not self._is_changed:  # A new layout ends them.
+                self._give_bounds()
         if self._shown_gauges != gauges.revision:
             self._shown_gauges = gauges.revision
             self._gauges.set_rows(gauges.ids, gauges.positions)

@@ -52,9 +52,7 @@ def after(phase: Phase, move: Move, step: int) -> Phase:
     if phase is CLOSED:
         raise UsageError(f"{move.name.lower()} was called after close")
     if move is APPLY:
-        raise UsageError(
-            f"a step follows step {step}, which had last=True; pass last only at the final step"
-        )
+        raise UsageError(f"a step follows step {step}, which had last=True; pass last only at the final step")
     raise UsageError(
         f"publish({step}) was called twice, and tracks, records and alarms take a step only once. To show a "
         "substep, give it the next whole number, with its own apply and publish. Otherwise publish only once"

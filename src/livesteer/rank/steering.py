@@ -286,8 +286,10 @@ class Steering:
                 f"end_step takes a function that works out the value, not a {type(propose).__name__}, since commands "
                 "may change it. If they can't, pass lambda: value"
             )
+        if propose and self._boundary.looking.has_asked:
+            raise UsageError("steering.looking can't tell what end_step will use; set the layouts in on_access")
         commands = self._commands
-        self._reach(step, model_time(time), "end_step")
+        self._reach(step, time if type(time) is float else model_time(time), "end_step")
         commands.verdicts.proposal = proposal = Proposal(propose) if propose else None
         try:
             if proposal:

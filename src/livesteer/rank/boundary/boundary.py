@@ -150,6 +150,7 @@ class Boundary:
         self._proposed_words = proposal.width = len(words)
         riders = [*words, *votes, *[STOPPED] * (waiting - len(votes))] if waiting else words
         is_last = self.agree(-float(last), step, riders) < 0
+        self.looking.is_reopened = False
         proposal.least = riders[: proposal.width]
         if votes:
             self._sensor.begin()
@@ -270,6 +271,7 @@ class Boundary:
         """Keeps no frame, since the solver may have changed its objects since the last `publish`. Collective."""
         if not self._voter.parted:
             self._part(parting.CLOSING)
+        if not self._voter.parted or self._ledger.pending:
             self.update_objects()
         self._commands.close()
         if (publishing := self._publishing()) is Publishing.OPEN:  # The solver has left this step out too.
@@ -285,8 +287,9 @@ class Boundary:
 
     def update_objects(self) -> None:
         """Have the solver bring them up to date, outside any timed call."""
-        with self._sensor.aside(UPKEEP):
-            self.presenter.update_objects()
+        if self.presenter.on_access:
+            with self._sensor.aside(UPKEEP):
+                self.presenter.update_objects()
 
     @contextmanager
     def upkeep(self) -> Iterator[None]:
