@@ -59,7 +59,7 @@ def crest(model):
 
 
 def levels_in(box):
-    return lambda model: int(model.patches.level[model._patches_in(Region.parse(box))].min(initial=4))
+    return lambda model: int(model.patches.level[model.patches_in(Region.parse(box))].min(initial=4))
 
 
 @pytest.mark.parametrize("frames", ["lent", "copied", "shared"])
@@ -119,7 +119,7 @@ def test_an_earlier_releases_commands_do_what_they_did(tmp_path):
             patches.fields["bed"][patches.row] -= 2.0 * inside
             model.refresh_dt()
         elif boundary.step == 3:
-            patches.table["until"][model._patches_in(Region.parse(AROUND))] = 0
+            patches.table["until"][model.patches_in(Region.parse(AROUND))] = 0
 
     held, summary = watched(log_of(tmp_path, commands, is_old=True), held_patches, gauges=0)
     assert held[-1] > 0

@@ -47,7 +47,7 @@ def level_without(outcome, log, note):
 
     def look(boundary):
         if boundary.model.step == outcome.step:
-            in_town = boundary.model._patches_in(livesteer.Region.parse(TOWN))
+            in_town = boundary.model.patches_in(livesteer.Region.parse(TOWN))
             note.write_text(str(boundary.model.patches.table["level"][in_town].min()))
 
     launch(small(steps=outcome.step, steering=True, replay=log, skip_command=(outcome.index,)), look)

@@ -76,7 +76,12 @@ def declare(handler: Callable[..., Any]) -> dict[str, Param]:
     """A command's parameters, from its handler's signature. The first parameter is the target."""
     try:
         signature = inspect.signature(handler)
-        scope = {"Region": Region, "Point": Point, "Param": Param, **getattr(handler, "__globals__", {})}
+        scope = {
+            "Region": Region,
+            "Point": Point,
+            "Param": Param,
+            **getattr(inspect.unwrap(handler), "__globals__", {}),
+        }
         parameters = list(signature.parameters.values())[1:]
         hints = _hints({p.name: p.annotation for p in parameters if p.annotation is not p.empty}, scope)
         return {p.name: _declare_one(p, hints.get(p.name)) for p in parameters}

@@ -1,0 +1,320 @@
+"""Commands run before the solver's reduction, and their vote rides in it."""
+
+from __future__ import annotations
+
+import asyncio
+from random import Random
+
+import numpy as np
+import pytest
+
+from livesteer import Field, Param, Region
+from livesteer.model.entries import Cause
+from tests.races.support import restart_ranks, steer
+from tests.simulator.toy import Toy
+
+WIDTH = 8
+WHOLE, LEFT, RIGHT = (0, 0, WIDTH, 2), (0, 0, 2, 2), (4, 0, WIDTH, 2)
+STILL = {"move_every": 10**6, "checkpoint_every": 20}
+
+
+class Basin(Toy):
+    """Each step changes the depth by its dt, which is made of the depth. So one stale dt changes all later steps.
+
+    `trace` has each step's dt and state, and `taken` how many collectives it took.
+    """
+
+    may_stop = True
+    busy_rank = -1  # Its `on_edit` raises at the steps of `is_busy`.
+
+    def is_busy(self):
+        return self.rank == self.busy_rank
+
+    def has_one_call(self):
+        return True
+
+    def declare(self):
+        super().declare()
+        steering, self.part = self.steering, WIDTH // len(self.job.ranks)
+        self.depth, self.marks = np.zeros((2, self.part)), 0
+        self.trace, self.taken, self.asked, self.updated = {}, {}, {}, []
+        if self.job.resume:
+            before = next(it for it in self.job.world.jobs if self.job.resume in it.checkpoints)
+            self.dt, self.depth[...], self.marks, _ = before.ranks[self.rank].trace[self.step]
+        else:
+            self.dt = 0.0
+        fields = {"depth": Field(low=-50, high=50, effects=("dt",)), "bed": Field(effects=("ground",))}
+        self.mud = mud = steering.mesh("mud", domain=WHOLE, cells=(WIDTH, 2), fields=fields)
+        bed = np.zeros((2, self.part))
+        mud["depth"], mud["bed"], mud.on_edit = lambda: self.depth, lambda: bed, self._note_edit
+        self.knobs = steering.parameters("knobs", gain=Param(1.0))
+        self.queue = mud.request(self._check_mark, name="mark")
+        mud.command(self._dig, name="dig", cost_s=0.0)
+        mud.command(self._dig, name="dig_checked", check=self._check_mark, cost_s=0.0)
+        steering.react("ground", self._follow_bed)
+        steering.on_access(self._lay_out)
+
+    def _lay_out(self):
+        self.updated.append(self.step)
+        self.mud.set_layout(0, (self.part * self.rank, 0), (self.part * (self.rank + 1), 2))
+
+    def _note_edit(self, field, rows):
+        if self.is_busy():
+            raise RuntimeError("the device is busy")
+
+    def _check_mark(self, target, region: Region, bad_rank: int = -1, now: bool = False):
+        if self.rank == bad_rank:
+            raise ValueError("no")
+        return (lambda: self._dig(target, region)) if now else int(self.rank * self.part < region.bounds[2] - 1)
+
+    def _dig(self, target, region: Region, bad_rank: int = -1, now: bool = False):
+        self._take_marks()
+        target.edit("depth")[...] -= 1 + self.marks % 3
+        if self.rank == bad_rank:
+            raise ValueError("a rock")
+        return 1
+
+    def _follow_bed(self):
+        self.depth += 0.5
+
+    def _take_marks(self):
+        while self.queue:
+            self.marks = (31 * self.marks + int(self.queue.popleft()["region"].bounds[2])) % 1009
+
+    def own_dt(self):
+        return 1 / (2 + self.knobs["gain"] + float(np.abs(self.depth).max()))
+
+    def _propose(self):
+        self.asked[self.step] = self.asked.get(self.step, 0) + 1
+        self._show()
+        return self.own_dt()
+
+    def _advance(self):
+        steering, step, shape = self.steering, self.step, self.shape
+        self.process.sleep(shape.step_s * self._random.uniform(1 - shape.unevenness, 1))
+        self.depth *= 1 - self.dt / (20 + self.marks % 7)
+        calls, last = self.comm.calls, self._is_last()
+        if last:
+            self.phase, self._ending_at = "ending", self.process.time()
+        if self.has_one_call():
+            self.dt, effects = steering.end_step(step, step / 10, self._propose, last=last and self.rank == 1)
+            assert ("last" in effects) == last
+        else:
+            self.dt = steering.agree(self._propose())
+            if steering.apply(step, step / 10, last=last):
+                self.comm.minimum(least := np.array([self._propose()]))
+                self.dt = least.item()
+            steering.publish(step, step / 10)
+        self._take_marks()
+        self.taken[step] = self.comm.calls - calls
+        self.trace[step] = self.dt, self.depth.copy(), self.marks, self.own_dt()
+        if step and not step % shape.checkpoint_every:
+            self._checkpoint(self.job.checkpoints)
+
+
+def check_every_dt(job):
+    """Each is the least over the ranks of what their final state at that step allows."""
+    traces = [it.trace for it in job.ranks]
+    steps = set.intersection(*map(set, traces))
+    assert steps and not job.refusal
+    for step in steps:
+        assert {it[step][0] for it in traces} == {min([it[step][3] for it in traces])}, step
+
+
+def check_same_states(job, other):
+    for rank, twin in zip(job.ranks, other.ranks, strict=True):
+        assert (steps := rank.trace.keys() & twin.trace.keys())
+        for step in sorted(steps):
+            np.testing.assert_equal(twin.trace[step], rank.trace[step], f"at step {step}")
+
+
+def add(value, region=WHOLE, field="depth"):
+    return "mud", "add", {"field": field, "value": value, "region": region}
+
+
+def own(name, region=WHOLE, **args):
+    return "mud", name, {"region": region, **args}
+
+
+def together(world, user, *calls):
+    """Has one ballot find all of these. Returns their outcomes, and the collectives that they added."""
+    first, thaw = world.job.step, world.freeze("rank0")
+    tickets = [user.call(lambda run, it=it: run[it[0]].command(it[1], **it[2])) for it in calls]
+    world.run(0.2)
+    thaw()
+    outcomes = [user.call(lambda run, it=it: it.wait()) for it in tickets]
+    world.run(0.2)
+    check_every_dt(world.job)
+    return outcomes, sum([count - 1 for step, count in world.job.ranks[0].taken.items() if step > first])
+
+
+@pytest.fixture
+def basin(boot):
+    def start(**shape):
+        world = boot(**{"toy": Basin} | STILL | shape)
+        world.run(1)
+        return world, world.user("ann").ready()
+
+    return start
+
+
+@pytest.mark.parametrize("step_s", [0.05, 0.001])
+def test_writes_sets_and_requests_take_no_collective_and_one_proposal(basin, step_s):
+    world, user = basin(step_s=step_s)
+    calls = [add(3, RIGHT), ("knobs", "set", {"gain": 2.0}), own("mark"), add(99, LEFT), add(1, (0, 0, 0.1, 0.1))]
+    outcomes, added = together(world, user, *calls, own("mark", (0, 0, 0.5, 1)), add(-4))
+    assert [it.status for it in outcomes] == ["applied"] * 3 + ["partial", "missed", "missed", "applied"]
+    assert added == 0 and {it.asked[outcomes[0].step] for it in world.job.ranks} == {1}
+    assert {it.marks for it in world.job.ranks} == {31 * WIDTH}
+    assert [round(it.trace[outcomes[-1].step][1].mean()) for it in world.job.ranks] == [46, -4, -1, -1]
+
+
+@pytest.mark.parametrize("call", [own("dig"), own("dig_checked"), own("mark", now=True), add(1, field="bed")], ids=str)
+def test_a_handler_or_a_reaction_takes_one_collective_which_carries_the_dt(basin, call):
+    world, user = basin()
+    outcomes, added = together(world, user, add(1), own("mark"), call)
+    assert [it.status for it in outcomes] == ["applied"] * 3 and added == 1
+
+
+def test_writes_after_a_handler_ride_in_the_next_step(basin):
+    world, user = basin()
+    (dug, added), collectives = together(world, user, own("dig_checked"), add(1))
+    assert collectives == 1 and added.step == dug.step + 1
+
+
+def test_a_write_that_one_rank_refuses_is_on_none_and_its_neighbours_apply_once(basin, monkeypatch):
+    world, user = basin()
+    monkeypatch.setattr(Basin, "busy_rank", 1)
+    gain = ("knobs", "set", {"gain": 3.0})
+    outcomes, _ = together(world, user, add(1, LEFT), add(2), gain, add(4, LEFT), add(8, RIGHT), add(16))
+    assert [it.status == "rejected" for it in outcomes] == [False, True, False, False, False, True]
+    assert [round(it.trace[outcomes[-1].step][1].mean()) for it in world.job.ranks] == [5, 0, 8, 8]
+
+
+def test_a_request_that_one_rank_rejects_reaches_no_queue(basin):
+    world, user = basin()
+    (bad, good), _ = together(world, user, own("mark", bad_rank=2), own("mark", LEFT))
+    assert (bad.status, bad.cause, bad.ranks, good.status) == ("rejected", Cause.CHECK, (2,), "applied")
+    assert {it.marks for it in world.job.ranks} == {2}
+
+
+def test_the_dt_after_a_failed_handler_is_that_of_what_was_put_back(basin):
+    world, user = basin()
+    (_, dug), _ = together(world, user, add(5), own("dig", bad_rank=3))
+    assert dug.status == "failed" and {it.trace[dug.step][1].mean() for it in world.job.ranks} == {5}
+
+
+def test_an_action_comes_before_the_entries_of_its_step(basin):
+    world, user = basin(step_s=0.2, unevenness=0.0)
+    for moment in ("at_step", "at_time"):
+        step = world.job.step + 8
+        action = "mud", "set", {"field": "depth", "value": 7}
+        user.call(lambda run: run.schedule(*action, **{moment: step if moment == "at_step" else step / 10}))  # noqa: B023
+        world.until(lambda: step - 2 in world.job.ranks[0].trace, "the run is stuck")  # noqa: B023
+        assert steer(user, "mud", "add", field="depth", value=1).step == step
+        assert {it.trace[step][1].mean() for it in world.job.ranks} == {8}
+    check_every_dt(world.job)
+
+
+def test_the_last_step_applies_every_acked_command_before_its_dt(basin):
+    world, user = basin()
+    thaw = world.freeze("rank0")
+    tickets = [user.call(lambda run: run["mud"].add("depth", 1)) for _ in range(3)]
+    world.job.end()
+    thaw()
+    assert {user.call(lambda run, it=it: it.wait()).step for it in tickets} == {world.job.last_step}
+    world.until(lambda: world.job.ended, "the run has not ended")
+    check_every_dt(world.job)
+    assert user.call(lambda run: run["mud"].max("depth")).value == 3
+
+
+def test_a_paused_step_ends_with_a_dt_that_has_seen_its_writes(basin):
+    world, user = basin()
+    paused = user.call(lambda run: _done(run.pause()))
+    assert steer(user, "mud", "add", field="depth", value=9).step == paused.step
+    assert user.call(lambda run: run["mud"].max("depth")).value == 9
+    user.call(lambda run: _done(run.proceed()))
+    world.run(0.5)
+    check_every_dt(world.job)
+
+
+async def _done(sending):
+    return await (await sending).wait()
+
+
+def test_the_layout_is_asked_for_only_at_steps_that_use_it(basin):
+    world, user = basin(lane="boundary")
+    world.run(2)
+    rank, first = world.job.ranks[0], world.job.step
+    world.run(2)
+    answered = user.call(lambda run: run["mud"].max("depth"))
+    updated = [it for it in rank.updated if it > first]
+    assert answered.step in updated and len(set(updated)) == len(updated) < (world.job.step - first) / 4
+
+
+@pytest.mark.parametrize("shape", [{}, {"step_s": 0.001}], ids=str)
+def test_a_rank_that_closes_alone_is_refused_while_commands_ride(basin, shape):
+    class ClosingAlone(Basin):
+        def _advance(self):
+            if self.rank == 0 and self.steering._boundary._count_waiting():
+                self.steering.close()
+            super()._advance()
+
+    world, user = basin(toy=ClosingAlone, **shape)
+    user.call(lambda run: run["mud"].add("depth", 1))
+    world.until(lambda: world.job.ended, "some rank has not been refused")
+    assert "called close()" in world.job.refusal and not any([it.depth.any() for it in world.job.ranks])
+
+
+def _draw_call(random):
+    left = random.randrange(WIDTH)
+    region, bad_rank = (left, 0, random.randint(left + 1, WIDTH), 2), random.choice([-1] * 12 + [0, 1, 2, 3])
+    return random.choice(
+        [add(random.uniform(-30, 30), region)] * 6
+        + [("mud", "set", {"field": "depth", "value": random.uniform(-9, 9), "region": region})] * 2
+        + [("knobs", "set", {"gain": random.uniform(0, 9)}), add(1, region, "bed")]
+        + [own("mark", region, bad_rank=bad_rank, now=random.random() < 0.2)] * 2
+        + [own("dig", region, bad_rank=bad_rank), own("dig_checked", region, bad_rank=bad_rank)]
+    )
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_storm_ends_alike_in_either_form_through_faults_resumes_and_replays(basin, seed):
+    random = Random(seed)
+
+    class Moody(Basin):
+        def is_busy(self):
+            return Random(4 * self.step + self.rank + 1000 * seed).random() < 0.05
+
+        def has_one_call(self):
+            form = self.job.form if hasattr(self.job, "form") else replayed_as if self.job.replays else "one"
+            return form == "one" or (form == "mixed" and Random(self.step).random() < 0.5)
+
+    replayed_as = "one"
+    world, user = basin(seed=seed, toy=Moody, like_mpi=seed % 2 == 0, step_s=random.choice([0.02, 0.2]))
+
+    async def send(run):
+        tickets = []
+        for _ in range(40):
+            name, command, args = _draw_call(random)
+            if random.random() < 0.1:
+                tickets.append(await run.schedule(name, command, args, at_step=world.job.step + random.randint(3, 9)))
+            else:
+                tickets.append(await run[name].command(command, **args))
+            await asyncio.sleep(random.expovariate(2 / world.shape.step_s))
+        return {(await it.wait(60)).status for it in tickets}
+
+    statuses = set()
+    for form in ("one", "three", "mixed"):
+        if form != "one":
+            restart_ranks(world, random.choice([None, *world.job.checkpoints]))
+            world.job.form = form
+        world.kill(silent := f"agent{random.randrange(3)}")
+        statuses |= user.call(send)
+        world.start(silent)
+        world.run(12 * world.shape.step_s)
+        check_every_dt(world.job)
+    assert {"applied", "rejected"} <= statuses
+    for replayed_as in ("one", "three"):  # noqa: B007
+        check_same_states(world.job, replayed := world.replay(world.job.step - 2, ranks=4))
+        check_every_dt(replayed)
