@@ -13,7 +13,7 @@ import pytest
 from livesteer import Param, Region
 from livesteer.model.entries import Progress
 from livesteer.rank.boundary import boundary
-from livesteer.rank.commands import applier
+from livesteer.rank.commands import tentative
 from livesteer.rank.commands.commands import Commands
 from livesteer.wire import codec
 from tests.races.support import steer
@@ -116,13 +116,13 @@ def test_the_job_outlives_a_handler_that_raises(written):
     assert statuses == ["applied", "failed", "applied"]
 
 
-def test_a_batch_takes_two_reductions_however_long_it_is(written):
+def test_a_batch_takes_one_reduction_however_long_it_is(written):
     world, user = written(toy=Unhooked)
     tickets, thaw = hold_and_send(world, user, [*WRITES] * 4)
     with collectives(world) as counts:
         thaw()
         assert statuses_of(user, tickets) == [*WRITES] * 4
-    assert len(counts) <= 3 and max(counts) == 2
+    assert len(counts) <= 3 and max(counts) == 1
 
 
 def together(world, user, *adds):
@@ -182,7 +182,7 @@ def test_writes_that_share_a_vote_are_rejected_if_an_array_no_longer_fits(writte
 
 def test_writes_too_large_to_keep_apply_one_by_one(written, monkeypatch):
     world, user = written()
-    monkeypatch.setattr(applier, "_TRIAL_BYTES_MAX", 1)
+    monkeypatch.setattr(tentative, "_BYTES_MAX", 1)
     assert together(world, user, (1, LEFT), (2, WHOLE), (4, RIGHT)) == (["applied"] * 3, [3])
     assert depths(world) == [4, 3, 7, 7]
 

@@ -62,8 +62,7 @@ def test_a_write_takes_one_reduction_and_ranks_that_it_passes_by_read_nothing(bo
 
     with watch(Applier, "run", before=count, after=count):
         assert add(user, value, box).status == status
-    fates = first.steering._commands._fates
-    assert calls[1] - calls[0] == 1 and not fates._open
+    assert calls[1] - calls[0] == 1
     assert last.asked == asked and [it.edits for it in world.job.ranks] == [1 + (status != "missed")] * 2 + [1, 1]
 
 

@@ -8,8 +8,9 @@ from random import Random
 import numpy as np
 import pytest
 
-from livesteer import Field, Param, Region
+from livesteer import Field, Param, Region, UsageError
 from livesteer.model.entries import Cause
+from livesteer.rank.phase import PUBLISHED
 from tests.races.support import restart_ranks, steer
 from tests.simulator.toy import Toy
 
@@ -123,7 +124,8 @@ def check_every_dt(job):
 
 def check_same_states(job, other):
     for rank, twin in zip(job.ranks, other.ranks, strict=True):
-        assert (steps := rank.trace.keys() & twin.trace.keys())
+        steps = rank.trace.keys() & twin.trace.keys()
+        assert steps
         for step in sorted(steps):
             np.testing.assert_equal(twin.trace[step], rank.trace[step], f"at step {step}")
 
@@ -174,6 +176,7 @@ def test_a_handler_or_a_reaction_takes_one_collective_which_carries_the_dt(basin
     world, user = basin()
     outcomes, added = together(world, user, add(1), own("mark"), call)
     assert [it.status for it in outcomes] == ["applied"] * 3 and added == 1
+    assert {it.asked[outcomes[-1].step] for it in world.job.ranks} == {2 if call[1] == "mark" else 1}
 
 
 def test_writes_after_a_handler_ride_in_the_next_step(basin):
@@ -202,6 +205,26 @@ def test_the_dt_after_a_failed_handler_is_that_of_what_was_put_back(basin):
     world, user = basin()
     (_, dug), _ = together(world, user, add(5), own("dig", bad_rank=3))
     assert dug.status == "failed" and {it.trace[dug.step][1].mean() for it in world.job.ranks} == {5}
+
+
+def test_a_reactions_error_comes_once_its_step_is_shown_and_its_effects_come_later(basin):
+    class Surviving(Basin):
+        def _follow_bed(self):
+            return 1 / self.rank
+
+        def _advance(self):
+            self.process.sleep(self.shape.step_s)
+            try:
+                self.trace[self.step] = self.steering.end_step(self.step, 0.0, self._propose)[1]
+            except (ZeroDivisionError, UsageError):
+                self.trace[self.step] = self.steering._commands.phase
+
+    world, user = basin(toy=Surviving)
+    ended = steer(user, "mud", "add", field="bed", value=1)
+    world.run(0.2)
+    assert (ended.status, ended.cause) == ("failed", Cause.REACTION)
+    for rank in world.job.ranks:
+        assert rank.trace[ended.step] is PUBLISHED and rank.trace[ended.step + 1] == {"applied", "ground"}
 
 
 def test_an_action_comes_before_the_entries_of_its_step(basin):

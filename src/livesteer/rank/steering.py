@@ -291,6 +291,7 @@ class Steering:
         commands = self._commands
         self._reach(step, time if type(time) is float else model_time(time), "end_step")
         commands.verdicts.proposal = proposal = Proposal(propose) if propose else None
+        commands.holds_errors = True
         try:
             if proposal:
                 last = self._boundary.vote_first(self.step, proposal, bool(last))
@@ -301,8 +302,10 @@ class Steering:
             self._boundary.abandon_step()
             raise
         finally:
-            commands.verdicts.proposal = None
+            commands.verdicts.proposal, commands.holds_errors = None, False
         self.publish(self.step, self._time)
+        if commands.failures.held:
+            commands.raise_held()
         return proposal and proposal.value(), effects | _LAST if last else effects
 
     def agree(self, value: float) -> float:

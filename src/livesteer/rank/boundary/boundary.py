@@ -141,17 +141,14 @@ class Boundary:
         situation = self._situation
         situation.is_chosen = True
         waiting = self._count_waiting()
-        votes = self._run_first() if waiting else []
-        if is_timed := bool(votes) or not situation.steps % _TIMED_STEPS:
-            self._effects.begin(bool(votes), sampled=True)
-        words = proposal.ask()
-        if is_timed:
-            self._effects_s = self._effects.end()
+        votes, is_final = self._run_first() if waiting else ([], True)
+        # The solver is not asked between a command and its handler or reaction. The meeting after those carries it.
+        words = self._ask(proposal, bool(votes)) if is_final else [0.0] * (self._proposed_words or 0)
         self._proposed_words = proposal.width = len(words)
         riders = [*words, *votes, *[STOPPED] * (waiting - len(votes))] if waiting else words
         is_last = self.agree(-float(last), step, riders) < 0
         self.looking.is_reopened = False
-        proposal.least = riders[: proposal.width]
+        proposal.least = riders[: proposal.width] if is_final else None
         if votes:
             self._sensor.begin()
             with self._bindings:
@@ -397,8 +394,20 @@ class Boundary:
         self.looking.is_reopened = False
         return bool(votes[0])
 
-    def _run_first(self) -> list[float]:
-        """Choose the entries of an `end_step`, and run those that come before its reduction. Returns their votes."""
+    def _ask(self, proposal: Proposal, is_commanded: bool) -> list[float]:
+        """Commands are charged for what they add to the time that the solver usually takes."""
+        if not is_commanded and self._situation.steps % _TIMED_STEPS:
+            return proposal.ask()
+        self._effects.begin(is_commanded, sampled=True)
+        words = proposal.ask()
+        self._effects_s = self._effects.end()
+        return words
+
+    def _run_first(self) -> tuple[list[float], bool]:
+        """Choose the entries of an `end_step`, and run those that come before its reduction.
+
+        Returns their votes, and False if the last of them has a handler or a reaction.
+        """
         commands = self._commands
         presenter = self.presenter
         situation = self._survey()
@@ -415,7 +424,7 @@ class Boundary:
             presenter.words[ANSWERING] = 0
             presenter.forget_outside_time()
         self._first_s = self._sensor.end(COMMANDS)
-        return votes
+        return votes, not (first and commands.runs_solver(first[-1]))
 
     def _work(self, step: int, time: float | None) -> frozenset[str]:
         """The part of a full boundary that is in `apply`."""

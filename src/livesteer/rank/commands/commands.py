@@ -160,6 +160,7 @@ class Commands:
         self.phase = STARTING
         self.is_called_together = False  # True if all ranks are said to be taking the present checkpoint.
         self.solver_agrees = True  # True if the solver has called `agree` at this boundary.
+        self.holds_errors = False  # True in `end_step`, which shows the step before it raises a reaction's error.
         self.applying = False
         self._acting = 0  # The action of the schedule with this index is running.
         self._owing = 0  # The reactions that series share see the index of the newest. It is 0 before format 6.
@@ -258,14 +259,14 @@ class Commands:
         if comes_first or self._outcomes.diverged or self.timeline.step > self._repeats.closing_step:
             return [], ready if may_meet else applied
         first = self._sharing_a_vote(ready)
-        if not may_meet and first and self._runs_solver(first[-1]):
+        if not may_meet and first and self.runs_solver(first[-1]):
             first.pop()
         last = applied + len(first)
         if may_meet and last < ready:
             if self._repeats.steps or len(first) == COMMANDS_MAX:
                 return first, ready
             later = enumerate(islice(self._commands_until(ready), len(first), None), last + 1)
-            meeting = [index for index, it in later if self._runs_solver(it) or not self._applier.may_try(it)]
+            meeting = [index for index, it in later if self.runs_solver(it) or not self._applier.may_try(it)]
             last = meeting[-1] if meeting else last if first else ready
         return first, last
 
@@ -273,7 +274,7 @@ class Commands:
         """Whether the entries up to `last` have been voted on, and need no further collective."""
         passed = self.tentative.passed
         is_all = bool(passed) and self.ledger.applied + len(passed) == last
-        return is_all and passed[-1].result is not None and not self._runs_solver(passed[-1].command)
+        return is_all and passed[-1].result is not None and not self.runs_solver(passed[-1].command)
 
     def run_tentatively(self, commands: list[Command]) -> list[float]:
         """Returns this rank's votes, for `tentative.count`."""
@@ -337,7 +338,7 @@ class Commands:
         self._fates.write(self.timeline.time)
 
     def take_effects(self) -> frozenset[str]:
-        if not self._reactions.effects:
+        if not self._reactions.effects or self.failures.held:  # A solver that goes on after that error gets them later.
             return NOTHING
         effects, self._reactions.effects = frozenset(self._reactions.effects), set()
         if not self.verdicts.proposal:  # The solver has yet to act on them, even if they are an earlier boundary's.
@@ -485,9 +486,9 @@ class Commands:
             self._run_batch(self.ledger.have)
 
     def raise_held(self) -> None:
-        if self.failures.held:  # No `publish` may follow.
-            self._fates.write(self.timeline.time)
-        self.failures.raise_held()
+        if self.failures.held and (self.failures.spoiled or not self.holds_errors):
+            self._fates.write(self.timeline.time)  # No `publish` may follow.
+            self.failures.raise_held()
 
     def _compare_times(self) -> None:
         """Collective. Afterwards the ranks find the same actions due."""
@@ -591,15 +592,15 @@ class Commands:
                 continue
             if not (command.key or self.phase >= SEALED) and self._outruns_pace(command):
                 last = 0
-            is_timed = watch and self._runs_solver(command) and any(map(self._runs_solver, self._commands_until(last)))
+            is_timed = watch and self.runs_solver(command) and any(map(self.runs_solver, self._commands_until(last)))
             if watch and is_timed and watch.is_up():
                 last = 0
 
-    def _runs_solver(self, command: Command) -> bool:
+    def runs_solver(self, command: Command) -> bool:
         """Whether it runs a handler or a reaction now."""
         if command.key:
             return not (command.builtin or command.queued) or self._reactions.follow(command.effects)
-        return command.name == GROUP and any(map(self._runs_solver, command.of_objects))
+        return command.name == GROUP and any(map(self.runs_solver, command.of_objects))
 
     def _commands_until(self, last: int) -> Iterator[Command]:
         return (decode_command(it.body) for it in islice(self.ledger.pending, max(last - self.ledger.applied, 0)))
@@ -628,7 +629,7 @@ class Commands:
             if self._attempt > 1 and not (repeats.steps or self._is_past(repeats.held_until(entry))):
                 break
             commands.append(command)
-            if self._runs_solver(command):
+            if self.runs_solver(command):
                 break
         return commands
 
