@@ -64,7 +64,7 @@ class Basin(Toy):
             raise RuntimeError("the device is busy")
 
     def _check_mark(self, target, region: Region, bad_rank: int = -1, now: bool = False):
-        if self.rank == bad_rank:
+        if self.rank == bad_rank or (bad_rank == -2 and self.depth.any()):
             raise ValueError("no")
         return (lambda: self._dig(target, region)) if now else int(self.rank * self.part < region.bounds[2] - 1)
 
@@ -199,6 +199,12 @@ def test_a_request_that_one_rank_rejects_reaches_no_queue(basin):
     (bad, good), _ = together(world, user, own("mark", bad_rank=2), own("mark", LEFT))
     assert (bad.status, bad.cause, bad.ranks, good.status) == ("rejected", Cause.CHECK, (2,), "applied")
     assert {it.marks for it in world.job.ranks} == {2}
+
+
+def test_a_request_whose_group_has_passed_its_checks_reaches_every_queue(basin):
+    world, user = basin()
+    assert user.call(lambda run: _done(run.command_all([add(1, LEFT), own("mark", bad_rank=-2)]))).status == "applied"
+    assert {it.marks for it in world.job.ranks} == {WIDTH}
 
 
 def test_the_dt_after_a_failed_handler_is_that_of_what_was_put_back(basin):

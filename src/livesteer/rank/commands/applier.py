@@ -50,6 +50,7 @@ from livesteer.rank.objects.ghosts import follow_owners
 from livesteer.rank.objects.hidden import consult
 from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import TYPED, Parameters
+from livesteer.rank.objects.steerable import CHECKED
 from livesteer.wire import codec
 
 VETTED_FORMAT = 3  # From this format on, built-in commands are checked on all ranks before any writes.
@@ -117,6 +118,7 @@ class Applier:
         self._reacted = False  # True if a reaction has run in this group.
         self._memory = bytearray(_ONE_PART.size)
         self._votes = np.frombuffer(self._memory)
+        self._checked: dict[int, dict[str, Any]] = {}  # What this command's or group's requests add to their arguments.
         self._by_builtin: set[str] = set()  # What this group's built-in commands have edited.
 
     def run(
@@ -128,7 +130,8 @@ class Applier:
         is_checked: bool = False,
     ) -> Result:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
-        self._begin(rules)
+        if not is_checked:
+            self._begin(rules)
         self.verdicts.note_change()
         if rules >= STAGED_FORMAT and self._sets_plain_values(command):
             self._handle(command, arrays, None, {}, is_promised=True)
@@ -218,6 +221,7 @@ class Applier:
         self._has_put_back = bindings.has_new_table = False
         bindings.edited.clear()
         self._by_builtin.clear()
+        self._checked.clear()
 
     def _sets_plain_values(self, command: Command) -> bool:
         """Whether it is a set of parameters that can't fail, and so needs no word from the other ranks."""
@@ -309,7 +313,7 @@ class Applier:
     def _examine(
         self, command: Command, arrays: Arrays, checking: bool, found: dict[str, Any] | None = None
     ) -> tuple[Result, Staged | None]:
-        """What this rank has against a command. With `found`, a write to a field or a request is staged too."""
+        """What this rank has against a command. A request is staged too, and so is a write with `found`."""
         if (target := self.targets.get(command.key)) is None:
             return _ABSENT, None
         if not self._is_first_attempt and (lack := _undeclared(target.spec, command)):
@@ -320,9 +324,11 @@ class Applier:
             if (handler := target.handlers[command.name]).check:
                 cause = Cause.CHECK
                 pieces = handler.check(target, **arguments) if checking else None
-                if found is not None and command.queued and handler.queue is not None and not callable(pieces):
-                    result = self._result_of_call(target, command, target.count_of(pieces))
-                    return result, Staged(result.pieces, None, partial(handler.queue.append, arguments))
+                if checking and command.queued and handler.queue is not None:
+                    self._checked[id(command)] = {CHECKED: pieces}
+                    if not callable(pieces):
+                        result = self._result_of_call(target, command, target.count_of(pieces))
+                        return result, Staged(result.pieces, None, partial(handler.queue.append, arguments))
             elif command.builtin and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT:
                 # Staging calls `on_edit`, which shouldn't hear of a write that a survey may yet reject.
                 if found is None or (command.surveyed and target.on_edit):
@@ -569,7 +575,7 @@ class Applier:
         self._bindings.keeper = originals
         try:
             if not staged:
-                arguments = self._arguments(target, command, arrays) | found
+                arguments = self._arguments(target, command, arrays) | found | self._checked.get(id(command), {})
                 if not (command.builtin and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT):
                     pieces = target.handlers[command.name].apply(target, **arguments)
                     return self._result_of_call(target, command, pieces)

@@ -22,6 +22,7 @@ from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.objects.declare import check_importable, declaring
 from livesteer.views import builtin_views, describe
 
+CHECKED = "#checked"  # Among a request's arguments: what its check returned before the vote, after which none may fail.
 _COST_S_MAX = 86_400
 
 
@@ -121,7 +122,7 @@ class Steerable:
 
         @wraps(check)
         def hand_over(target: Steerable, /, **arguments: Any) -> Any:
-            if callable(found := check(target, **arguments)):
+            if callable(found := arguments.pop(CHECKED) if CHECKED in arguments else check(target, **arguments)):
                 return found()
             queue.append(arguments)
             return found
