@@ -378,10 +378,9 @@ class Steering:
             raise UsageError(f"{call}({step}) follows step {self.step}; call it once a step, outside any rollback")
         if self._commands.applying:
             raise UsageError(f"{call} was called inside a command")
-        if self._is_in_a_fork():
+        if os.getpid() != self._pid and self._is_in_a_fork():
             raise UsageError(f"{call} was called in a child of the process that attached; attach after the fork")
-        self._commands.reach(step, time)
-        self._boundary.presenter.is_updated = False
+        self._boundary.reach(step, time)
         self._time = math.nan if time is None else time
         self.step = step
 

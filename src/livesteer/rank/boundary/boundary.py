@@ -125,7 +125,7 @@ class Boundary:
         elif self._skips:
             return self._agree_without_ballot(value, riders)
         voter.cast(value, step, self._commands.habits, self._objects.changed)
-        self._reduce(voter.votes, riders)
+        self._reduce(voter.votes, riders) if riders else self._untimed.minimum(voter.votes)
         value = voter.count(True)
         self._voted = True
         if voter.eventful or self._may_fall_due or self._commanding:
@@ -135,6 +135,13 @@ class Boundary:
         self._look()
         sensor.add_quick(sensor.left_at)
         return value
+
+    def reach(self, step: int, time: float | None) -> None:
+        """Call it first at every boundary."""
+        began = clock.now_s()
+        self._commands.reach(step, time)
+        self.presenter.is_updated = False
+        self._sensor.add_quick(began)
 
     def vote_first(self, step: int, proposal: Proposal, last: bool) -> bool:
         """The part of `end_step` that comes before `apply`. True if any rank has given `last`. Collective."""
@@ -170,7 +177,7 @@ class Boundary:
         self._commands.tentative.take_back()
 
     def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:
-        """Call it after `Commands.reach`. Collective."""
+        """Collective."""
         presenter = self.presenter
         looking = self.looking
         situation = self._situation
@@ -195,7 +202,7 @@ class Boundary:
         self._agreed = self._voted = False
         if situation.due.answers or situation.due.frame:
             presenter.begin()
-        if self._is_full:
+        if self._is_full:  # The last boundary has had a checkpoint, perhaps.
             self._duties.complete_checkpoint(is_published=False)
         self._is_full = self._commanding or self._settled or last
         self._sensor.add_quick(began)
@@ -324,10 +331,7 @@ class Boundary:
         """How many words the reduction of `end_step` has for entries."""
         return min(max(self._voter.ballot.frontier - self._ledger.applied, 0), COMMANDS_MAX)
 
-    def _reduce(self, votes: np.ndarray, riders: list[float] | None) -> None:
-        if not riders:
-            self._untimed.minimum(votes)
-            return
+    def _reduce(self, votes: np.ndarray, riders: list[float]) -> None:
         self._untimed.minimum(both := np.concatenate((votes, riders)))
         votes[:] = both[: len(votes)]
         riders[:] = both[len(votes) :].tolist()
@@ -336,7 +340,7 @@ class Boundary:
         began = clock.now_s()
         votes = self._voter.cast_short(value, began)
         self._sensor.add_quick(began)
-        self._reduce(votes, riders)
+        self._reduce(votes, riders) if riders else self._untimed.minimum(votes)
         began = clock.now_s()
         value, overdue = self._voter.count_short()
         if overdue:  # Steps have grown longer, so the last frame is no longer fresh.
