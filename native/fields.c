@@ -25,6 +25,7 @@ struct Field {
     PyObject *packed; /* the bytes of `program`, or NULL */
     Program program;
     int stagger; /* of a stored field, as in Cells */
+    int64_t ghosts[3];
     PyObject *derive, *inputs; /* a function and a tuple of names, or NULL */
     PyObject *storages, *bounds[2], *memos[3];
     Storage parts[];
@@ -60,10 +61,11 @@ static Field *new_field(Mesh *mesh, PyObject *name) {
     if (!recipe) return NULL;
     memset(field, 0, size);
     PyObject *packed = PyBytes_Check(recipe) ? recipe : NULL;
-    bool stored = PyLong_Check(recipe);
-    field->stagger = stored ? PyLong_AsUnsignedLongMask(recipe) & ((1 << mesh->table->grid->dim) - 1) : 0;
-    bool known = packed ? !open_program(mesh, &field->program, packed)
-                        : stored || PyArg_ParseTuple(recipe, "OO!", &derive, &PyTuple_Type, &inputs);
+    bool stored = PyTuple_Check(recipe) && PyTuple_GET_SIZE(recipe) && PyLong_Check(PyTuple_GET_ITEM(recipe, 0));
+    bool known = packed   ? !open_program(mesh, &field->program, packed)
+                 : stored ? PyArg_ParseTuple(recipe, "iO&", &field->stagger, by_axis, field->ghosts)
+                          : PyArg_ParseTuple(recipe, "OO!", &derive, &PyTuple_Type, &inputs);
+    field->stagger &= (1 << mesh->table->grid->dim) - 1;
     if (known) {
         field->next = mesh->fields, field->mesh = mesh, field->name = Py_NewRef(name);
         field->packed = Py_XNewRef(packed), field->derive = Py_XNewRef(derive), field->inputs = Py_XNewRef(inputs);
@@ -219,12 +221,12 @@ __attribute__((noinline)) static int find_cells(Field *field, Storage *storage, 
     cells->stagger = field->stagger;
     for (int axis = 0; axis < dim; axis++) {
         Py_ssize_t size = view->shape[view->ndim - 1 - axis];
-        Py_ssize_t needed = stored_size(field, patch, axis) + 2 * table->ghosts[axis];
+        Py_ssize_t needed = stored_size(field, patch, axis) + 2 * field->ghosts[axis];
         if (size != needed)
             return MISFIT(field, "row %d has %zd cells along %c, and its patch needs %zd with ghosts", patch->row, size,
                           "xyz"[axis], needed);
         cells->stride[axis] = view->strides[view->ndim - 1 - axis];
-        cells->base += table->ghosts[axis] * cells->stride[axis];
+        cells->base += field->ghosts[axis] * cells->stride[axis];
     }
     if (stacked && table->sides[0]) {
         storage->alike_rows = view->shape[0], storage->alike = *cells;
@@ -241,6 +243,13 @@ int field_cells(Field *field, const Patch *patch, Cells *cells) {
     return 0;
 }
 
+/* Those of a stored field, or of the first stored one that it is made of. */
+const int64_t *field_ghosts(Field *field) {
+    Field *input = field->packed && field->program.head.inputs ? field->program.inputs->field : NULL;
+    if (field->derive && !(input = field_called(field->mesh, PyTuple_GET_ITEM(field->inputs, 0)))) return NULL;
+    return input ? field_ghosts(input) : field->ghosts;
+}
+
 PyObject *field_name(const Field *field) { return field ? field->name : Py_None; }
 
 /* 1 if a stored field is a Remote (model/remote.py). Its cells are then found by `field_places`, and fetched. */
@@ -255,8 +264,8 @@ int64_t field_stacked_places(const Field *field, const Patch *patch, Cells *cell
     int64_t first = 0, size = 1;
     *cells = (Cells){.kind = KINDS, .stagger = field->stagger};
     for (int axis = 0; axis < table->grid->dim; axis++) {
-        cells->stride[axis] = size, first += table->ghosts[axis] * size;
-        size *= stored_size(field, patch, axis) + 2 * table->ghosts[axis];
+        cells->stride[axis] = size, first += field->ghosts[axis] * size;
+        size *= stored_size(field, patch, axis) + 2 * field->ghosts[axis];
     }
     cells->base = (const char *)(intptr_t)(patch->row * size + first);
     return size;

@@ -78,6 +78,7 @@ PyObject *py_core(PyObject *module, PyObject *unused);
 PyObject *py_set_timer(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_held_s(PyObject *module, PyObject *unused);
 PyObject *py_queued_s(PyObject *module, PyObject *unused);
+PyObject *py_pack(PyObject *module, PyObject *args);
 PyObject *py_stream(PyObject *module, PyObject *args);
 PyObject *py_spans(PyObject *module, PyObject *arrays);
 PyObject *py_watch_sigterm(PyObject *module, PyObject *unused);
@@ -173,7 +174,7 @@ typedef struct {
 typedef struct {
     Box bounds;
     const Grid *grid;
-    int64_t count, tiles, parts, ghosts[3];
+    int64_t count, tiles, parts;
     Patch *patches;
     Box *groups;
     Owner *owners;
@@ -324,6 +325,7 @@ Field *field_named(Mesh *mesh, const char *name, size_t size);
 bool field_has_function(const Field *field);
 Program *field_program(Field *field); /* NULL unless it is an expression */
 int field_cells(Field *field, const Patch *patch, Cells *cells);
+const int64_t *field_ghosts(Field *field);
 PyObject *field_name(const Field *field);
 int field_is_remote(Field *field, const Patch *patch);
 int64_t field_stacked_places(const Field *field, const Patch *patch, Cells *cells);

@@ -67,9 +67,10 @@ int reduce_remotely(Mesh *mesh, Question *question, Field *const fields[2], cons
     /* A device's job has one shape for all arrays, and one weight for all cells. */
     if (question->body.flags & MIXED || (!question->body.sign && selection->grid->level->marks[0])) return 0;
     PyObject *summarise = attribute(mesh->pieces, NAME("summarise")), *found = NULL;
-    Listing listing = {selection, mesh->table->ghosts};
+    Listing listing = {selection};
+    Field *first = fields[0] ? fields[0] : fields[1];
     int status = summarise ? 0 : -1;
-    if (!status && summarise != Py_None)
+    if (!status && summarise != Py_None && first && !(status = (listing.ghosts = field_ghosts(first)) ? 0 : -1))
         FOR_PATCHES(patch, mesh->table, &question->body.reach)
             if ((status = selection_visit(selection, patch, list_job, &listing))) break;
     if (!status && listing.jobs.size) {

@@ -193,9 +193,7 @@ static int add_layout(Table *table, PyObject *layout, int64_t room) {
 PyObject *py_table(PyObject *module, PyObject *args) {
     PyObject *name, *grid, *layouts, *ranks;
     int count;
-    int64_t ghosts[3];
-    if (!PyArg_ParseTuple(args, "UOO&iO!O!", &name, &grid, by_axis, ghosts, &count, &PyList_Type, &layouts,
-                          &PyList_Type, &ranks) ||
+    if (!PyArg_ParseTuple(args, "UOiO!O!", &name, &grid, &count, &PyList_Type, &layouts, &PyList_Type, &ranks) ||
         !grid_of(grid))
         return NULL;
     Py_ssize_t parts = PyList_GET_SIZE(layouts), groups = count / GROUP + 1;
@@ -203,7 +201,6 @@ PyObject *py_table(PyObject *module, PyObject *args) {
     Table *table = PyMem_Malloc(sizeof *table + parts * sizeof(Owner) + groups * sizeof(Box) + count * sizeof(Patch));
     if (!table) return PyErr_NoMemory();
     *table = (Table){.grid = grid_of(grid), .name = name, .grid_owner = grid};
-    memcpy(table->ghosts, ghosts, sizeof ghosts);
     table->owners = (Owner *)(table + 1);
     table->groups = (Box *)(table->owners + parts);
     table->patches = (Patch *)(table->groups + groups);

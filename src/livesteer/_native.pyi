@@ -21,7 +21,7 @@ def grid(
 ) -> object:
     """Each level is its scales, its spacings, and then each axis's marks. All have three axes."""
 
-def table(name: str, grid: object, ghosts: _ByAxis, patches: int, layouts: list[Any], ranks: list[int], /) -> object:
+def table(name: str, grid: object, patches: int, layouts: list[Any], ranks: list[int], /) -> object:
     """Raises UsageError if a patch doesn't fit the grid."""
 
 def check(pieces: Any, field: str, /) -> None:
@@ -29,6 +29,9 @@ def check(pieces: Any, field: str, /) -> None:
 
 def extent(lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: _ByAxis, /) -> tuple[int, tuple[int, ...] | None]:
     """The rows that a layout needs, and its patches' shape plus the margin, with x last, or None if they differ."""
+
+def pack(to: np.ndarray, patches: list[Any], rows: np.ndarray, ghosts: tuple[int, ...], /) -> None:
+    """Copy these rows of a list end to end, without their ghosts and with x fastest. They must fill `to`."""
 
 def patches_fit(
     patches: list[Any], kind: type, dtype: np.dtype, lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: _ByAxis, /

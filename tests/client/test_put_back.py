@@ -41,7 +41,7 @@ def test_the_cells_in_a_gathers_region_get_their_values_back_and_no_others_chang
     assert write(mesh.spec, [part], "scatter", **sent(mesh.spec, field, got))[1] is None
     for index, patch in enumerate(mesh.patches):
         expected = np.where(mesh.selected(patch, region), patch.fields[field], 77)
-        np.testing.assert_array_equal(interior(mesh.spec, part.layout, part.fields[field], index), expected)
+        np.testing.assert_array_equal(interior(mesh.spec, part.layout, part.fields[field], index, field), expected)
 
 
 def west(**more):

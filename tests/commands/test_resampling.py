@@ -22,7 +22,7 @@ def patches_of(mesh, parts):
     for part in parts:
         for index in range(len(part.layout.row)):
             key = (int(part.layout.level[index]), *part.layout.lo[index].tolist())
-            yield key, interior(mesh.spec, part.layout, part.fields["u"], index)
+            yield key, interior(mesh.spec, part.layout, part.fields["u"], index, "u")
 
 
 @pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}, {"ratio": 3}])

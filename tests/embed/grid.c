@@ -2,18 +2,18 @@
 #include <livesteer.h>
 #include <unistd.h>
 
-static double h[] = {9, 1, 2, 9}, u[] = {9, 1, 2, 3, 9};
+static double h[] = {9, 1, 2, 9}, u[] = {1, 2, 3};
 
 static int64_t bind_fields(void *mesh) {
-    livesteer_bind(mesh, "h", LIVESTEER_FLOAT64, h, 4);
-    livesteer_bind(mesh, "u", LIVESTEER_FLOAT64, u, 5);
-    return 0;
+    if (livesteer_wanted(mesh, "h")) livesteer_bind(mesh, "h", LIVESTEER_FLOAT64, h, 4);
+    if (livesteer_wanted(mesh, "u")) livesteer_bind(mesh, "u", LIVESTEER_FLOAT64, u, 3);
+    return livesteer_wanted(mesh, "h") == livesteer_wanted(mesh, "u") ? livesteer_fail("just one is wanted") : 0;
 }
 
 int main(void) {
     const double coordset[] = {0, 1, 4, 0, 2}, centres[] = {0.5, 2, 1}, domain[] = {0, 4};
     const int cells[] = {2, 1}, zeros[] = {0, 0};
-    const char *fields = "h = 'm', u = {association = 'face_x', writable = true}";
+    const char *fields = "h = 'm', u = {association = 'face_x', writable = true, ghosts = 0}";
     static char sea[] = "sea", river[] = "river";
     livesteer_attach(NULL, NULL, 0, NULL);
     livesteer_rectilinear(sea, 2, cells, coordset, centres, fields, "ghosts = [1, 0]");
@@ -22,7 +22,7 @@ int main(void) {
     livesteer_set_layout(river, 1, 1, zeros, zeros, cells);
     livesteer_binder(sea, bind_fields, sea);
     livesteer_binder(river, bind_fields, river);
-    for (int step = 1; u[3] < 8; step++) {
+    for (int step = 1; u[2] < 8; step++) {
         usleep(5000);
         livesteer_apply(step, step);
         livesteer_publish(step, step);

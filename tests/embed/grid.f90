@@ -1,13 +1,13 @@
-! Two stretched cells with ghosts in x only, and a 1-D mesh of the same arrays.
+! Two stretched cells with ghosts in x only, and none for the faces, and a 1-D mesh of the same arrays.
 module grid
   use livesteer
   implicit none
-  double precision, target :: h(4, 1) = reshape([9, 1, 2, 9], [4, 1]), u(5, 1) = reshape([9, 1, 2, 3, 9], [5, 1])
+  double precision, target :: h(4, 1) = reshape([9, 1, 2, 9], [4, 1]), u(3, 1) = reshape([1, 2, 3], [3, 1])
 contains
   integer function bind_sea()
-    call livesteer_bind("sea", "h", h)
-    call livesteer_bind("sea", "u", u)
-    bind_sea = 0
+    if (livesteer_wanted("sea", "h")) call livesteer_bind("sea", "h", h)
+    if (livesteer_wanted("sea", "u")) call livesteer_bind("sea", "u", u)
+    bind_sea = merge(-1, 0, livesteer_wanted("sea", "h") .eqv. livesteer_wanted("sea", "u"))
   end function
   integer function bind_river()
     call livesteer_bind("river", "h", h(:, 1))
@@ -25,7 +25,7 @@ program main
       integer(c_int), value :: us
     end subroutine
   end interface
-  character(*), parameter :: fields = "h = 'm', u = {association = 'face_x', writable = true}"
+  character(*), parameter :: fields = "h = 'm', u = {association = 'face_x', writable = true, ghosts = 0}"
   double precision :: x(3) = [0, 1, 4], y(2) = [0, 2]
   integer :: step, stat
   call livesteer_attach()
@@ -41,7 +41,7 @@ program main
     call usleep(5000)
     call livesteer_apply(step, 1d0*step)
     call livesteer_publish(step, 1d0*step)
-    if (u(4, 1) > 8) exit
+    if (u(3, 1) > 8) exit
   end do
   call livesteer_close()
 end program

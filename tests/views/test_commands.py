@@ -69,7 +69,7 @@ def as_bound(spec, parts):
                 rows = part.layout.row.tolist()
                 part.fields[name] = [np.zeros(1)] * (max(rows, default=0) + 1)
                 for patch, row in enumerate(rows):
-                    part.fields[name][row] = np.pad(interior(spec, part.layout, storage, patch), spec.ghosts)
+                    part.fields[name][row] = np.pad(interior(spec, part.layout, storage, patch, name), spec.ghosts)
     return parts
 
 
@@ -86,7 +86,10 @@ def test_a_command_changes_the_selected_cells_and_nothing_else(shape, name, fiel
     for part, old, target, count in zip(parts, before, targets, counts, strict=True):
         touched = []
         for index, patch in enumerate(patch for patch in mesh.patches if patch.rank == part.rank):
-            cells, selected = interior(mesh.spec, old.layout, old.fields[field], index), mesh.selected(patch, region)
+            cells, selected = (
+                interior(mesh.spec, old.layout, old.fields[field], index, field),
+                mesh.selected(patch, region),
+            )
             if name == "scatter":
                 low, high = np.reshape(region, (2, -1))
                 at = ((mesh.centres(patch)[selected] - low) / (high - low) * values.shape[::-1]).astype(int)
@@ -221,7 +224,7 @@ def test_a_box_whose_edges_fall_on_centres_writes_exactly_the_cells_that_it_cont
             own = [patch for patch in mesh.patches if patch.rank == part.rank]
             masks = [region.contains(*np.moveaxis(mesh.centres(patch), -1, 0)) for patch in own]
             for index, mask in enumerate(masks):
-                assert ((interior(mesh.spec, part.layout, part.fields["u"], index) == value) == mask).all()
+                assert ((interior(mesh.spec, part.layout, part.fields["u"], index, "u") == value) == mask).all()
             assert pieces == sum(mask.any() for mask in masks)
             assert (everything(part.fields["u"]) == value).sum() == sum(mask.sum() for mask in masks)
             checked += pieces

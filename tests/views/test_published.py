@@ -34,7 +34,7 @@ class Node:
             water = objects.Mesh(self.spec, part.rank, publisher)
             water.set_layout(part.layout.level, part.layout.lo, part.layout.hi, part.layout.row)
             for name, storage in part.fields.items():
-                water[name] = lambda array=self.bindable(publisher, part, storage): array
+                water[name] = lambda array=self.bindable(publisher, part, name, storage): array
             for name, (low, high) in part.bounds.items():
                 water.set_bounds(name, high=high, low=low.astype("f4") - 1 if name == "u" else low)
             publisher.publish(self.serial, self.serial, 0.0, 0, [water], False)
@@ -43,11 +43,11 @@ class Node:
                     writer.pool.give_back(array)
         return self.frames.frame(1, self.serial)
 
-    def bindable(self, publisher, part, storage):
+    def bindable(self, publisher, part, name, storage):
         if isinstance(storage, Packed):
             listed = [storage.flat[:0]] * (len(part.layout.row) + 2)
             for patch, row in enumerate(part.layout.row):
-                listed[row] = np.pad(interior(self.spec, part.layout, storage, patch), self.spec.ghosts)
+                listed[row] = np.pad(interior(self.spec, part.layout, storage, patch, name), self.spec.ghosts)
             return listed
         if not self.lent or not isinstance(storage, np.ndarray):
             return storage

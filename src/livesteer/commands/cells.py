@@ -8,6 +8,7 @@ vertex. Each patch that has one selects it alike, so all its copies are written,
 from __future__ import annotations
 
 import math
+import operator
 import struct
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
@@ -34,17 +35,19 @@ class PatchCells:
 
     __slots__ = ("_cut", "_grid", "_layout", "_slices", "mask", "patches", "rows", "rows_max")
 
-    def __init__(self, spec: ObjectSpec, grid: Grid, layout: Layout, cut: Cut, stacked: bool) -> None:
+    def __init__(self, grid: Grid, layout: Layout, cut: Cut, stacked: bool) -> None:
         self._grid, self._layout, self._cut = grid, layout, cut
         self.patches: list[int] = []
         self.rows: list[int] = []
         self.mask: Any = True
         self._slices: tuple[slice, ...] = ()
-        cells, ghosts = 1, spec.ghosts_by_axis
-        for at in range(len(cut) - 2, 0, -2):
-            self._slices += (slice(cut[at] + ghosts[at // 2], cut[at + 1] + ghosts[at // 2]),)
-            cells *= cut[at + 1] - cut[at]
-        self.rows_max = BLOCK_CELLS_MAX // cells if stacked else 1
+        self.rows_max = BLOCK_CELLS_MAX // math.prod(map(operator.sub, cut[2::2], cut[1::2])) if stacked else 1
+
+    def within(self, ghosts: tuple[int, ...]) -> PatchCells:
+        """Call it before `read` and `write`, with the ghosts of the field that they are for."""
+        by_axis = zip(self._cut[1::2], self._cut[2::2], ghosts, strict=True)
+        self._slices = tuple([slice(first + it, end + it) for first, end, it in by_axis])[::-1]
+        return self
 
     @property
     def level(self) -> int:
@@ -109,7 +112,7 @@ def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stag
     for patch, *words in struct.iter_unpack(f"{CUT_WORDS}q", cuts(spec, layout, region.bounds, stagger)):
         block = filling.get(cut := tuple(words[: 1 + 2 * grid.dim]))
         if block is None or len(block.rows) >= block.rows_max:
-            found.append(block := PatchCells(spec, grid, layout, cut, together))
+            found.append(block := PatchCells(grid, layout, cut, together))
             filling[cut] = block
         block.patches.append(patch)
         block.rows.append(layout.row.item(patch))

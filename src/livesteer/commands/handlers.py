@@ -90,8 +90,9 @@ def _find(target: Target, field: str, region: Region, finder: Callable[..., Any]
     stacked = all([not it.is_listed if isinstance(it, Remote) else isinstance(it, np.ndarray) for it in storages])
     found = finder(spec, target.layout, region, stacked, stagger_of(spec, field))
     for block in found if valid else ():
-        block.keep(block.read(storages[1]) != 0)
-    return [block for block in found if block.rows]
+        block.keep(block.within(spec.ghosts_of(valid)).read(storages[1]) != 0)
+    ghosts = spec.ghosts_of(field)
+    return [block.within(ghosts) for block in found if block.rows]
 
 
 def _stage_number(target: Target, field: str, change: Change, value: float, region: Region) -> Staged:
@@ -108,7 +109,7 @@ def _stage_number(target: Target, field: str, change: Change, value: float, regi
             return UNTOUCHED
         rows = layout.row.take(np.frombuffer(inside, np.int64)[::CUT_WORDS])
         target.announce(field, rows)
-        cells, action = (rows, inside, spec.ghosts), _SET if change is put else _ADD
+        cells, action = (rows, inside, spec.ghosts_of(field)), _SET if change is put else _ADD
         if change is put or (
             not (sums_first and may_share_memory(target.array(field), rows))
             and adds_plainly(spec.fields[field], dtype, *_native.sweep(target.array(field), *cells, _READ, 0), value)

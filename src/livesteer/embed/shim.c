@@ -356,8 +356,8 @@ int livesteer_binder(const char *object, livesteer_callback binder, void *data) 
     return call("binder", "(sKK)", object, AT(binder), AT(data));
 }
 
-static bool is_wanted(const char *object, const char *field) {
-    return object && field && !strcmp(field, asking->field) && !strcmp(object, asking->object);
+bool livesteer_wanted(const char *object, const char *field) {
+    return !asking || (object && field && !strcmp(field, asking->field) && !strcmp(object, asking->object));
 }
 
 static void note_row(struct row row) {
@@ -377,7 +377,7 @@ static void note_row(struct row row) {
 /* Inside a binder nothing crosses into Python, and all fields but the wanted one are passed over. */
 static int bind_row(const char *object, const char *field, struct row row) {
     if (!asking) return call("bind", "(ssy#)", object, field, (const char *)&row, (Py_ssize_t)sizeof row);
-    if (is_wanted(object, field)) note_row(row);
+    if (livesteer_wanted(object, field)) note_row(row);
     return LIVESTEER_OK;
 }
 
@@ -387,7 +387,7 @@ int livesteer_bind(const char *object, const char *field, livesteer_type type, v
 
 int livesteer_bind_patches(const char *mesh, const char *field, livesteer_type type, void *const *patches) {
     if (!asking || !patches) return bind_row(mesh, field, (struct row){POINTERS, type, LIVESTEER_ALL, (intptr_t)patches});
-    if (!is_wanted(mesh, field)) return LIVESTEER_OK;
+    if (!livesteer_wanted(mesh, field)) return LIVESTEER_OK;
     for (size_t at = 0; at < asking->patches; at++) /* The list itself may be gone once the binder has returned. */
         note_row((struct row){POINTER, type, (int64_t)at, (intptr_t)patches[at]});
     return LIVESTEER_OK;

@@ -86,6 +86,9 @@ def query_key(spec: ObjectSpec) -> str:
         sorted([(name, param.unit) for name, param in spec.params.items()]),
     )
     basis = _canonical(msgpack.decode(msgpack.encode(basis)))
+    for field in basis[0]["fields"].values():  # Keys are stored, so an option that isn't used must not change them.
+        if field["ghosts"] is None:
+            del field["ghosts"]
     return f"{spec.name}#{blake2b(msgpack.encode(basis, order='deterministic'), digest_size=6).hexdigest()}"
 
 

@@ -78,7 +78,7 @@ class MeshPieces:
         return self._table
 
     def _make_table(self, count: int) -> object:
-        return _native.table(self.spec.name, self.grid.native, self.spec.ghosts, count, self.layouts, self.owners)
+        return _native.table(self.spec.name, self.grid.native, count, self.layouts, self.owners)
 
     def cover(self) -> int:
         return int.from_bytes(_native.cover(self.table), "little")

@@ -56,6 +56,7 @@ class Field(Struct, frozen=True):
     association: str = "element"  # What each value belongs to: a cell or point, or with "vertex" a vertex.
     valid: str = ""  # In a mesh of boxes, a field that is 0 where this one has no value, as on land.
     components: int = 0  # A point set's vector has so many. Answers with no point then have its shape too.
+    ghosts: ByAxis | None = None  # The ghost cells on each side of its patches, if they differ from the mesh's.
 
     @property
     def takes_writes(self) -> bool:
@@ -129,9 +130,10 @@ class ObjectSpec(Struct, frozen=True):
         """How many the solver declared."""
         return self.dim - self.is_row
 
-    @property
-    def ghosts_by_axis(self) -> tuple[int, ...]:
-        return (self.ghosts,) * len(self.cells) if isinstance(self.ghosts, int) else self.ghosts
+    def ghosts_of(self, field: str) -> tuple[int, ...]:
+        """The ghost cells on each side of a stored field's patches, x first. Only a mesh of boxes has any."""
+        ghosts = self.ghosts if (own := self.fields[field].ghosts) is None else own
+        return (ghosts,) * len(self.cells) if isinstance(ghosts, int) else ghosts
 
     def check_incarnation(self, wanted: int | None) -> None:
         if wanted is not None and wanted != self.incarnation:

@@ -1,4 +1,4 @@
-"""A rank's patches as NumPy stacks: what commands write through, and what a simulation's own views read."""
+"""A rank's patches as NumPy stacks: what gathers and a simulation's own views read."""
 
 from __future__ import annotations
 
@@ -93,11 +93,11 @@ def _checked_copy(field: Field, values: Any, shape: tuple[int, ...]) -> np.ndarr
 
 
 def recipes(spec: ObjectSpec, caller: Callable[[Field], Callable[..., np.ndarray]]) -> dict[str, Any]:
-    """How kernels get each field: its stagger if it is stored, its program, or its function and that's inputs."""
+    """How kernels get each field: its stagger and ghosts, its program, or its function and that's inputs."""
 
     def recipe(name: str, field: Field) -> Any:
         if not field.derive:
-            return stagger_of(spec, name)
+            return stagger_of(spec, name), spec.ghosts_of(name)
         return (caller(field), field.inputs) if field.inputs else resolve(spec, name).program
 
     return {name: recipe(name, field) for name, field in spec.fields.items()}
@@ -132,17 +132,17 @@ def _alike(program: Program, inputs: list[np.ndarray]) -> Sequence[np.ndarray]:
     return np.broadcast_arrays(*columns)
 
 
-def interior(spec: ObjectSpec, layout: Layout, storage: Storage, patch: int, stagger: int = 0) -> np.ndarray:
-    """One patch's cells without ghosts, as ([z,] y, x). Nothing is copied."""
-    shape = _of_values((layout.hi[patch] - layout.lo[patch]).tolist()[::-1], stagger)
+def interior(spec: ObjectSpec, layout: Layout, storage: Storage, patch: int, field: str) -> np.ndarray:
+    """One patch's values of a field without ghosts, as ([z,] y, x). Nothing is copied."""
+    shape = _of_values((layout.hi[patch] - layout.lo[patch]).tolist()[::-1], stagger_of(spec, field))
     if isinstance(storage, Packed):
         start = storage.starts[patch]
         return storage.flat[start : start + math.prod(shape)].reshape(shape)
-    return storage[layout.row[patch]][_inside(spec, shape)]
+    return storage[layout.row[patch]][_inside(spec, field, shape)]
 
 
-def _inside(spec: ObjectSpec, shape: Sequence[int]) -> tuple[slice, ...]:
-    return tuple([slice(it, it + size) for it, size in zip(spec.ghosts_by_axis[::-1], shape, strict=True)])
+def _inside(spec: ObjectSpec, field: str, shape: Sequence[int]) -> tuple[slice, ...]:
+    return tuple([slice(it, it + size) for it, size in zip(spec.ghosts_of(field)[::-1], shape, strict=True)])
 
 
 def _of_values(shape: Sequence[int], stagger: int) -> Sequence[int]:
@@ -227,21 +227,13 @@ class Stack:
         )
 
     def __getitem__(self, field: Source) -> np.ndarray:
-        spec = self._spec
-        return read_field(spec, field, lambda name: self.read(self._part.fields[name], stagger_of(spec, name)))
+        return read_field(self._spec, field, self._read)
 
-    def read(self, storage: Storage, stagger: int = 0) -> np.ndarray:
-        """A copy of these patches' interiors."""
+    def _read(self, field: str) -> np.ndarray:
+        spec, storage = self._spec, self._part.fields[field]
         if isinstance(storage, np.ndarray):
-            return storage[(self.rows, *_inside(self._spec, _of_values(self.shape[1:], stagger)))]
-        return np.stack([interior(self._spec, self._part.layout, storage, patch, stagger) for patch in self._patches])
-
-    def write(self, storage: Storage, values: np.ndarray) -> None:
-        if isinstance(storage, np.ndarray):
-            storage[(self.rows, *_inside(self._spec, self.shape[1:]))] = values
-            return
-        for patch, cells in zip(self._patches, values, strict=True):
-            interior(self._spec, self._part.layout, storage, patch)[...] = cells
+            return storage[(self.rows, *_inside(spec, field, _of_values(self.shape[1:], stagger_of(spec, field))))]
+        return np.stack([interior(spec, self._part.layout, storage, patch, field) for patch in self._patches])
 
 
 def stacks(spec: ObjectSpec, part: MeshPart, region: Region | None = None, finer: bytes = b"") -> Iterator[Stack]:

@@ -37,6 +37,8 @@ def steering():
         ({"levels": 10**9}, "declare fewer levels"),
         ({"levels": 3, "ratio": (2, 1)}, r"as in \[\(2, 2, 1\)\]"),
         ({"ghosts": (1, 1, 0)}, "one for each axis"),
+        ({"fields": {"h": Field(ghosts=-1)}}, "0 or more, or one for each axis"),
+        ({"fields": {"h": "m", "twice": Field(derive="2 * h", ghosts=1)}}, "only a stored field of a mesh of boxes"),
         ({"fields": {"w": Field(association="face_z")}}, "element or face_x or face_y or vertex, not"),
         ({"fields": {"u": Field(association="face_x", valid="wet"), "wet": ""}}, "association='face_x'"),
         ({"fields": {"h": Field(valid="h")}}, "no `valid` of its own"),
@@ -46,6 +48,15 @@ def steering():
 def test_refusals(steering, options, cause):
     with pytest.raises(UsageError, match=cause):
         steering.mesh("sea", **{"coordset": (X, X), "fields": {"h": "m"}} | options)
+
+
+def test_an_array_that_fits_one_field_does_not_fit_another_with_other_ghosts(steering):
+    sea = steering.mesh("sea", coordset=(X, X), fields={"h": "m", "u": Field(ghosts=1)})
+    sea.set_layout(0, (0, 0), (2, 2))
+    sea["h"] = sea["u"] = lambda: np.zeros((1, 2, 2))
+    assert sea.array("h").shape == (1, 2, 2)
+    with pytest.raises(UsageError, match=r"the layout needs \(4, 4\)"):
+        sea.array("u")
 
 
 def test_evenly_spaced_coordinates_make_a_uniform_mesh(steering):

@@ -15,8 +15,8 @@ DEPTH, Q = np.array([[0.0, 0, 1, 2], [3, 4, 5, 6]]), np.arange(10.0).reshape(2, 
 OPEN = np.array([[1, 1, 1, 1, 0], [1, 1, 1, 1, 1]], bool)
 FIELDS = {
     "h": Field("m", writable=True),
-    "q": Field("m2/s", association="face_x", valid="open", writable=True),
-    "drag": Field(association="face_x", valid="open", writable=True),
+    "q": Field("m2/s", association="face_x", valid="open", writable=True, ghosts=(1, 3)),
+    "drag": Field(association="face_x", valid="open", writable=True, ghosts=0),
     "open": Field(dtype="bool", association="face_x", static=True, writable=True),
 }
 
@@ -26,10 +26,10 @@ def main(comm):
     sound = steering.mesh("sound", coordset={"x": X, "y": Y}, fields=FIELDS, ghosts=(2, 0), unit="m")
     sound.set_layout(0, (first, 0), (first + 2, 2))
 
-    def own(values):
-        return np.pad(values[:, first : first + values.shape[1] - 2], ((0, 0), (2, 2)), constant_values=999)
+    def own(values, ghosts=((0, 0), (2, 2))):
+        return np.pad(values[:, first : first + values.shape[1] - 2], ghosts, constant_values=999)
 
-    now["drag"] = own(0 * Q)
+    now["drag"] = own(0 * Q, 0)
     for name in ("h", "drag"):
         sound[name] = lambda name=name: now[name]
     sound["q"], sound["open"] = lambda: [now["q"]], own(OPEN)
@@ -41,7 +41,7 @@ def main(comm):
     river["flow"], river["bed"] = lambda: flow, lambda: bed
 
     for step in range(1, 10**6):
-        now.update(h=own(DEPTH * step), q=own(Q + step))
+        now.update(h=own(DEPTH * step), q=own(Q + step, ((3, 3), (1, 1))))
         steering.apply(step, float(step))
         steering.publish(step, float(step))
         time.sleep(0.03)

@@ -8,11 +8,12 @@ import pytest
 import livesteer
 from livesteer import BadRequest
 from tests.rank.bindings.device.libraries import LIBRARIES, treat_as_devices
-from tests.views.grids.worlds import FIELDS, TEXTS, World, under
+from tests.views.grids.worlds import FIELDS, OWN_GHOSTS, TEXTS, World, under
 from tests.views.meshes import ask, on_nodes
 
 SIDES = {"x": 71, "y": 42, "z": 20}
 WORLDS = [(seed, None) for seed in range(36)] + [(seed, name) for name in LIBRARIES for seed in (3, 4, 8)]
+WORLDS += [(OWN_GHOSTS + seed, name) for seed, name in WORLDS if seed < 12]
 
 
 @pytest.fixture(params=WORLDS, ids=str)

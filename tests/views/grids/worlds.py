@@ -5,6 +5,7 @@ from functools import partial
 from itertools import pairwise, product
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer import Field, commands
 from livesteer.model import params
@@ -27,6 +28,7 @@ FIELDS = {
     "size": Field(derive="numpy:abs", inputs=("q",)),
     "flow": Field(derive="h * u"),
 }
+OWN_GHOSTS = 100  # From this seed on, some fields have ghost widths of their own.
 AXES = {"element": (), "face_x": (0,), "vertex": (0, 1, 2)}
 TEXTS = {  # Each with the fields that it reads, and its value.
     **{name: ([name], lambda it: it) for name in ("h", "u", "psi", "salt", "q")},
@@ -65,7 +67,10 @@ class World:
             self.patches += [(0, lo, hi)] * (self.nested or not refined) + [(1, lo * ratio, hi * ratio)] * refined
         self.ghosts = rng.integers(0, 3, axes).tolist()
         shape = geometry.checked(None, None, edges, centres, self.levels, [ratio][: self.levels - 1], self.ghosts)
-        spec = spatial_spec("sea", "mesh", fields=FIELDS, regions=None, nested=self.nested, **shape)
+        own = {it: rng.integers(0, 3, axes).tolist() for it in ("u", "psi", "wet", "q") if seed >= OWN_GHOSTS}
+        self.ghosts_of = dict.fromkeys(FIELDS, self.ghosts) | own
+        fields = FIELDS | {name: replace(FIELDS[name], ghosts=it) for name, it in own.items()}
+        spec = spatial_spec("sea", "mesh", fields=fields, regions=None, nested=self.nested, **shape)
         owners = rng.integers(3, size=len(self.patches))
         self.shares, self.state = [np.flatnonzero(owners == rank) for rank in np.unique(owners)], {}
         self.meshes = [self._mesh(spec, rank) for rank in range(len(self.shares))]
@@ -78,7 +83,7 @@ class World:
             more = [axis in self.staggered([name]) for axis in range(self.axes)]
             arrays = [self.rng.normal(size=(hi - lo + more)[::-1]) for _, lo, hi in own]
             arrays = [(it if dtype.kind == "f" else it > -0.7).astype(dtype) for it in arrays]
-            arrays = [np.pad(it, np.array(self.ghosts)[::-1, None], constant_values=99) for it in arrays]
+            arrays = [np.pad(it, np.array(self.ghosts_of[name])[::-1, None], constant_values=99) for it in arrays]
             make = self.library.array if self.library else np.asarray
             alike = len({it.shape for it in arrays}) == 1
             given = make(arrays[0] if len(arrays) == 1 else np.stack(arrays)) if alike else list(map(make, arrays))
@@ -97,7 +102,7 @@ class World:
 
     def stored(self, name):
         """A copy of each patch's values."""
-        found, inside = {}, tuple(slice(it, -it or None) for it in self.ghosts[::-1])
+        found, inside = {}, tuple(slice(it, -it or None) for it in self.ghosts_of[name][::-1])
         for rank, share in enumerate(self.shares):
             held = self._get((rank, name), "host")
             found |= {

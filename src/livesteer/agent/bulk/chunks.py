@@ -110,7 +110,7 @@ class MeshChunks(NodeChunks):
     def __init__(self, pieces: MeshPieces, fields: dict[str, Source], items: np.ndarray, bytes_max: int) -> None:
         spec, inputs = pieces.spec, stored_inputs(pieces.spec, fields.values())
         (part, patch), groups = items.T, []
-        stagger = self._stagger = stagger_of(spec, inputs[0])
+        stagger = stagger_of(spec, inputs[0])
         if len(patch):
             for name in inputs:
                 pieces.check(name)
@@ -136,7 +136,11 @@ class MeshChunks(NodeChunks):
     def _runs(self, field: str, items: slice) -> list[memoryview]:
         part = self._parts[self._part[items.start]]
         storage = part.fields.get(source) if isinstance(source := self._sources[field], str) else None
-        if not isinstance(storage, np.ndarray) or self.spec.ghosts or not storage.flags.c_contiguous:
+        if (
+            not isinstance(storage, np.ndarray)
+            or not storage.flags.c_contiguous
+            or any(self.spec.ghosts_of(str(source)))
+        ):
             return []
         rows = part.layout.row[self._patch[items]]
         breaks, row_bytes = (rows[1:] != rows[:-1] + 1).nonzero()[0], storage[0].nbytes
@@ -151,8 +155,7 @@ class MeshChunks(NodeChunks):
         stack = Stack(self.spec, part, patches, None)
         if len(patches) > 1 or 8 * math.prod(stack.shape) <= SLAB_BYTES:
             return [stack[self._sources[field]]]
-        read = partial(interior, self.spec, part.layout, patch=patches[0], stagger=self._stagger)
-        inputs = {name: read(storage) for name, storage in part.fields.items()}
+        inputs = {name: interior(self.spec, part.layout, it, patches[0], name) for name, it in part.fields.items()}
         slabs = _cuts(next(iter(inputs.values())).shape, SLAB_BYTES // 8)
         return (read_field(self.spec, self._sources[field], partial(_cut, inputs, slab)) for slab in slabs)
 

@@ -17,7 +17,7 @@ module livesteer
             livesteer_parameters, livesteer_view, livesteer_delete, livesteer_binder, livesteer_bind, livesteer_edit, &
             livesteer_allocate, livesteer_writing, livesteer_release, livesteer_fail, livesteer_command, &
             livesteer_react, livesteer_given, livesteer_get, livesteer_contains, livesteer_set, livesteer_callback, &
-            livesteer_unstructured, livesteer_set_topology
+            livesteer_unstructured, livesteer_set_topology, livesteer_wanted
 
   integer, parameter :: dp = c_double, int64 = c_int64_t
   integer, parameter, public :: LIVESTEER_FAILED = -1, LIVESTEER_MISUSE = -2
@@ -319,6 +319,12 @@ contains
     integer, intent(out), optional :: stat
     call check(c_delete(c(object)), stat)
   end subroutine
+
+  !> In a binder: whether this is the field that it is being run for.
+  recursive logical function livesteer_wanted(object, field)
+    character(*), intent(in) :: object, field
+    livesteer_wanted = c_wanted(c(object), c(field))
+  end function
 
   !> `binder` calls livesteer_bind for each of the object's fields, and gives 0.
   recursive subroutine livesteer_binder(object, binder, stat)

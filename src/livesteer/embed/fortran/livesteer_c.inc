@@ -185,6 +185,10 @@ interface
     type(c_funptr), value :: reaction
     type(c_ptr), value :: data
   end function
+  logical(c_bool) function c_wanted(object, field) bind(c, name="livesteer_wanted")
+    import
+    character(kind=c_char), intent(in) :: object(*), field(*)
+  end function
   logical(c_bool) function c_given(owner, name) bind(c, name="livesteer_given")
     import
     character(kind=c_char), intent(in) :: owner(*), name(*)

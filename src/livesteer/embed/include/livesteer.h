@@ -137,11 +137,14 @@ int livesteer_delete(const char *object);
 /* ---- Arrays ----
  * A field is bound inside its object's binder, which says where the arrays are now. Only a static field may be bound
  * anywhere else. A static field's array must last until the layout is set or the field is bound again.
- * A patch includes its ghost cells, and x varies fastest unless strides say otherwise. */
+ * A patch includes its ghost cells, and x varies fastest unless strides say otherwise. A field may have a width of its
+ * own, as in "u = {ghosts = 2}". */
 
 /* `binder` calls livesteer_bind, or the like, for each of the object's fields. It is run here, and then inside any call
  * that needs a field, on some ranks and not on others. So it must do nothing else, and never communicate. */
 int livesteer_binder(const char *object, livesteer_callback binder, void *data);
+/* A binder is run for one field at a time, and may skip those for which this is false. It is true outside a binder. */
+bool livesteer_wanted(const char *object, const char *field);
 /* `count` elements in one block: the patches one after another, or each point's values. */
 int livesteer_bind(const char *object, const char *field, livesteer_type type, void *data, size_t count);
 /* One pointer for each patch of the layout. */

@@ -37,7 +37,7 @@ class Snapshot:
         values = values.fetch() if isinstance(values, Remote) else values
         if isinstance(owner, Mesh):
             rows = owner.layout.row
-            patches = [interior(values[row], owner.spec.ghosts, stacked=False).ravel() for row in rows.tolist()]
+            patches = [interior(values[row], owner.spec.ghosts_of(field)).ravel() for row in rows.tolist()]
             self.cells, self.rows = np.concatenate(patches), np.repeat(rows, list(map(len, patches)))
         else:
             rows = np.flatnonzero(owner.owned_flags(len(values)))

@@ -33,7 +33,7 @@ class _Watch:
     age: int = 0
 
     def present_digest(self) -> int:
-        return digest(interior(self.array, self.owner.spec.ghosts), self.rows.tobytes())
+        return digest(interior(self.array, self.owner.spec.ghosts_of(self.field)), self.rows.tobytes())
 
 
 class Loans:

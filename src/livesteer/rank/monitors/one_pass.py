@@ -24,7 +24,7 @@ _WORK_MAX = 4.0  # A costlier expression is better worked out once for each cell
 def suits(spec: ObjectSpec, formulas: list[Formula]) -> bool:
     stored = {name for it in formulas for name in it.stored}
     return (
-        len({stagger_of(spec, it) for it in stored}) == 1
+        len({(stagger_of(spec, it), spec.ghosts_of(it)) for it in stored}) == 1
         and all([spec.fields[it].dtype not in _UNREADABLE for it in stored])
         and all([kind == FLOAT64 for it in formulas if it.program for kind in Program.unpack(it.program).kinds])
         and not any([it.calls or it.weight - len(it.stored) > _WORK_MAX for it in formulas])

@@ -24,6 +24,7 @@ from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.staggering import staggers
 from livesteer.rank.collectives.comm import Communicator, from_first
+from livesteer.rank.objects.geometry import checked_ghosts
 
 _ABSENT = object()
 _IMPORT_PATH = re.compile(r"[\w.]+:[\w.]+")
@@ -109,6 +110,10 @@ def _checked_field(spec: ObjectSpec, key: str) -> Field:
         raise UsageError(f"{what} must hold real numbers or booleans in this machine's byte order, not {dtype}")
     if field.components and (spec.kind != "points" or field.derive or operator.index(field.components) < 0):
         raise UsageError(f"{what} can't have {field.components} components; only a point set's stored field has any")
+    if field.ghosts is not None:
+        if not spec.traits.boxes or field.derive:
+            raise UsageError(f"only a stored field of a mesh of boxes takes `ghosts`, and {key!r} is not one")
+        field = msgspec.structs.replace(field, ghosts=checked_ghosts(field.ghosts, spec.axes))
     if field.expression and not _IMPORT_PATH.fullmatch(field.expression):
         earlier = list(fields)[: list(fields).index(key)]
         known = {at: it for at, it in fields.items() if at in earlier or not it.derive}

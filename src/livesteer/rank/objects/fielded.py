@@ -87,8 +87,8 @@ class Fielded(Steerable):
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self.has_remote = False  # True once any field has been a `Remote`.
         # The shapes of arrays that have fitted this table: by kind of value, and the same sets by field.
-        kinds = {name: (it.association, it.components) for name, it in self.stored.items()}
-        self._shapes: dict[tuple[str, int], set[tuple[Any, ...]]] = {kind: set() for kind in kinds.values()}
+        kinds = {name: (it.association, it.components, it.ghosts) for name, it in self.stored.items()}
+        self._shapes: dict[Hashable, set[tuple[Any, ...]]] = {kind: set() for kind in kinds.values()}
         self._fitting = {name: self._shapes[kind] for name, kind in kinds.items()}
         self._owned = _NO_FLAGS
         self._lone_ndim = spec.axes if spec.traits.boxes else -1  # That of one patch which is not in a stack.

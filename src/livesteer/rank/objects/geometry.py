@@ -37,21 +37,26 @@ def checked(
     if not isinstance(levels, int | np.integer) or levels < 1:
         raise UsageError(f"levels must be a whole number, 1 or more, not {levels!r}")
     cells = tuple(map(int, cells))
-    ratios, ghosts = _ratios(ratio, int(levels), axes), _wholes("ghosts", ghosts, axes, 0)
+    ratios, ghosts = _ratios(ratio, int(levels), axes), checked_ghosts(ghosts, axes)
     finer = [math.prod([it[axis] for it in ratios[: levels - 1]]) for axis in range(axes)]
     if max([count * it for count, it in zip(cells, finer, strict=True)]) > 1 << _CELLS_BITS_MAX:
         raise UsageError(f"its finest level is over 2^{_CELLS_BITS_MAX} cells across; declare fewer levels")
     middles = _by_axis("centres", {} if centres is None else centres, axes)
     marks = [_marks(name, its, middles[name], factor) for name, its, factor in zip("xyz", edges, finer, strict=False)]
     if axes == 1:
-        domain, cells, ghosts = (domain[0], -0.5, domain[1], 0.5), (*cells, 1), (*ghosts, 0)
+        domain, cells = (domain[0], -0.5, domain[1], 0.5), (*cells, 1)
         ratios, marks = [(*it, 1) for it in ratios], [*marks, ((), ())]
-    shape = {"domain": domain, "cells": cells, "levels": int(levels), "ghosts": _one(ghosts), "is_row": axes == 1}
+    shape = {"domain": domain, "cells": cells, "levels": int(levels), "ghosts": ghosts, "is_row": axes == 1}
     each = tuple(map(_one, ratios))
     shape["ratio"] = each[: levels - 1] if isinstance(each[0], tuple) else _one(each)
     if any([its for its, _ in marks]):
         shape["coordset"], shape["centres"] = zip(*marks, strict=True)
     return shape
+
+
+def checked_ghosts(given: Any, axes: int) -> Any:
+    """A mesh's or a field's. The row of a 1-D mesh has none above or below it."""
+    return _one(_wholes("ghosts", given, axes, 0) + (0,) * (axes == 1))
 
 
 def _one(numbers: tuple[Any, ...]) -> Any:

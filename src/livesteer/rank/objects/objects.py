@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import reduce
 from time import monotonic, thread_time
 from typing import Any
 
@@ -20,7 +21,6 @@ from livesteer.rank.objects.audit import Audit
 from livesteer.rank.objects.declare import check_layout
 from livesteer.rank.objects.fielded import Fielded
 from livesteer.rank.objects.steerable import Frames, Steerable
-from livesteer.rank.objects.sweep import inside
 
 __all__ = ["Fielded", "Frames", "Mesh", "Points", "Steerable"]
 
@@ -74,9 +74,11 @@ def _has_moved(before: Rows, after: Rows) -> bool:
 class Mesh(Fielded):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
-        both_sides = 2 * np.array(spec.ghosts_by_axis)
         # By field, how many more values than cells its patches have along each axis, x first.
-        self.margins = {it: tuple((both_sides + extras(stagger_of(spec, it), spec.dim)).tolist()) for it in self.stored}
+        self.margins = {
+            it: tuple((np.multiply(2, spec.ghosts_of(it)) + extras(stagger_of(spec, it), spec.dim)).tolist())
+            for it in self.stored
+        }
         self._vetted = False
         self._audits: dict[tuple[str, int], Audit] = {}  # by field and side
         # Bounds are ignored for fields with masks, which queries always scan, and once they have proved untrue.
@@ -108,6 +110,7 @@ class Mesh(Fielded):
             self._vetted = True
         self.layout = layout
         self._extents: dict[tuple[int, ...], tuple[int, tuple[int, ...] | None]] = {}  # by margin
+        self._packings: dict[int, tuple[bytes, int]] = {}  # by stagger
         self._set_table(layout)
         self._publisher.binding_s += thread_time() - started
 
@@ -148,10 +151,12 @@ class Mesh(Fielded):
     def columns(self) -> list[np.ndarray]:
         return [self.layout.level, self.layout.lo, self.layout.hi, self.layout.row]
 
-    def interiors(self, patches: list[np.ndarray]) -> list[np.ndarray]:
-        """Each patch of a listed field, without ghosts."""
-        cells = inside(self.spec.ghosts, self.spec.dim)
-        return [patches[row][cells] for row in self.layout.row.tolist()]
+    def packing(self, field: str) -> tuple[bytes, int]:
+        """With a field's patches end to end and no ghosts: where each starts, as int64, and the values of all."""
+        if (stagger := stagger_of(self.spec, field)) not in self._packings:
+            sizes = reduce(np.multiply, (self.layout.hi - self.layout.lo + extras(stagger, self.spec.dim)).T)
+            self._packings[stagger] = (sizes.cumsum() - sizes).tobytes(), int(sizes.sum())
+        return self._packings[stagger]
 
     def owned_rows(self) -> np.ndarray:
         return self.layout.row

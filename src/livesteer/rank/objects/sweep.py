@@ -6,7 +6,6 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator
-from functools import cache
 
 import numpy as np
 
@@ -46,15 +45,9 @@ class Sweep:
         return False
 
 
-def interior(array: np.ndarray, ghosts: int | tuple[int, ...], stacked: bool = True) -> np.ndarray:
-    array = np.asarray(array)
-    return array[(slice(None),) * stacked + inside(ghosts, array.ndim - stacked)] if ghosts else array
-
-
-@cache
-def inside(ghosts: int | tuple[int, ...], dim: int) -> Index:
-    """What leaves out a patch's ghosts."""
-    return tuple([slice(it, -it or None) for it in ((ghosts,) * dim if isinstance(ghosts, int) else ghosts[::-1])])
+def interior(array: np.ndarray, ghosts: tuple[int, ...]) -> np.ndarray:
+    """A patch, or a stack of them, without its ghosts."""
+    return np.asarray(array)[(..., *[slice(it, -it or None) for it in ghosts[::-1]])]
 
 
 def stretch(array: np.ndarray, number: int, bytes_max: int = STRETCH_BYTES) -> Index | None:

@@ -20,7 +20,7 @@ from typing import Any
 import numpy as np
 from msgspec import Raw, Struct, msgpack
 
-from livesteer._native import UNTIL_DROPPED, checksum, digest, same_cells
+from livesteer._native import UNTIL_DROPPED, checksum, digest, pack, same_cells
 from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import Buffer, Pool
@@ -72,7 +72,8 @@ class Showing:
         self._fields: tuple[str, ...] = ()  # none, if the table is empty
         self._held: dict[str, Buffer] = {}  # copies of static fields, and under "" that of the table
         self._samples: dict[str, Sample] = {}
-        self._rows, self._ghosts = b"", owner.spec.ghosts  # to sample
+        self._rows = b""  # to sample
+        self._ghosts = {field: owner.spec.ghosts_of(field) for field in owner.stored}
         self._frames, self._thorough = 0, True
         self.stretches: list[Stretch] = []  # to be compared at the next frame or call of `writing`
         self._copies: dict[str, np.ndarray] = {}  # of static fields
@@ -143,7 +144,7 @@ class Showing:
                 self._owner.unchanged.discard(field)
             elif thorough or field not in self._owner.unchanged:
                 array, rows = it.array, it.rows
-                found = digest(array, rows) if it.whole else checksum(array, rows, self._ghosts, it.generation)
+                found = digest(array, rows) if it.whole else checksum(array, rows, self._ghosts[field], it.generation)
                 if found != it.checksum:
                     self._distrust(field, buffer)
                 elif not buffer.in_place and buffer.last != UNTIL_DROPPED:
@@ -174,7 +175,7 @@ class Showing:
                 assert rows is not None
                 others = {*memoryview(it.rows).cast("q")}.difference((rows % len(array)).tolist())
                 it.rows = np.array(sorted(others), np.int64).tobytes()
-                it.checksum = checksum(array, it.rows, self._ghosts, it.generation)
+                it.checksum = checksum(array, it.rows, self._ghosts[field], it.generation)
                 self._samples[field] = it
 
     def sweep_named(self) -> Iterator[int]:
@@ -250,12 +251,9 @@ class Showing:
         owner, buffer, starts = self._owner, None, None
         if not isinstance(array, np.ndarray):
             assert isinstance(owner, Mesh)
-            patches = owner.interiors(array)
-            ends = np.cumsum([0, *[patch.size for patch in patches]])
-            buffer, copy = self._take((int(ends[-1]),), owner.dtypes[field], None, serial)
-            for patch, start in zip(patches, ends.tolist(), strict=False):
-                copy[start : start + patch.size].reshape(patch.shape)[...] = patch
-            starts = ends[:-1].tobytes()
+            starts, size = owner.packing(field)
+            buffer, copy = self._take((size,), owner.dtypes[field], None, serial)
+            pack(copy, array, owner.layout.row, self._ghosts[field])
         elif array.nbytes > INLINE_BYTES:
             # Keeping the order of Fortran arrays makes their copy a plain one too.
             buffer, copy = self._take(array.shape, array.dtype, array.strides if array.flags.fnc else None, serial)
@@ -318,12 +316,12 @@ class Showing:
             self.share.fields.clear()
 
     def _sample(self, field: str, array: np.ndarray, buffer: Buffer) -> tuple[bytes, Any, int]:
-        found = checksum(array, self._rows, self._ghosts, buffer.generation)
+        found = checksum(array, self._rows, self._ghosts[field], buffer.generation)
         self._samples[field] = Sample(array, self._rows, buffer, buffer.generation, found)
-        return self._rows, self._ghosts, found
+        return self._rows, self._ghosts[field], found
 
     def _sample_whole(self, field: str, array: np.ndarray, buffer: Buffer) -> None:
-        cells, owned = interior(array, self._ghosts), self._owned_among(len(array), slice(None))
+        cells, owned = interior(array, self._ghosts[field]), self._owned_among(len(array), slice(None))
         self._samples[field] = Sample(cells, owned, buffer, buffer.generation, digest(cells, owned), True)
 
     def _note_stretch(self, field: str, number: int) -> int:
@@ -332,7 +330,7 @@ class Showing:
         if not isinstance(ref, Ref) or not (ref.lent or ref.sample):
             return 0
         array = self._owner.array(field)
-        buffer, array = self._pool.find(array), interior(array, self._ghosts)
+        buffer, array = self._pool.find(array), interior(array, self._ghosts[field])
         if not buffer or not (index := stretch(array, number)):
             return 0
         cells, owned = array[index], self._owned_among(len(array), index[0])

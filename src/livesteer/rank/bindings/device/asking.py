@@ -63,6 +63,8 @@ def summarise(mesh: Any, field: Source | None, where: Source | None, sign: int, 
     inputs = list(map(mesh.array, names))
     if len(set(map(type, inputs))) != 1 or not isinstance(inputs[0], Remote):
         return None
+    if len(set(map(mesh.spec.ghosts_of, names))) > 1:  # A job has one shape for all of its arrays.
+        return None
     numbers: list[float] = []
     reduced, condition = [_recipe(mesh.spec, it, numbers) if it else None for it in (field, where)]
     reduction = Reduction(reduced, condition, sign, names, sum([it.weight for it in formulas]))
