@@ -78,7 +78,6 @@ PyObject *py_core(PyObject *module, PyObject *unused);
 PyObject *py_set_timer(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_held_s(PyObject *module, PyObject *unused);
 PyObject *py_queued_s(PyObject *module, PyObject *unused);
-PyObject *py_pack(PyObject *module, PyObject *args);
 PyObject *py_stream(PyObject *module, PyObject *args);
 PyObject *py_spans(PyObject *module, PyObject *arrays);
 PyObject *py_watch_sigterm(PyObject *module, PyObject *unused);
@@ -167,6 +166,15 @@ typedef struct {
     int32_t tile; /* the number of its first */
 } Patch;
 
+/* How a NumPy array begins, as every extension that is compiled against NumPy 1 or 2 takes it to. */
+typedef struct {
+    PyObject ob_base;
+    char *data;
+    int ndim;
+    Py_ssize_t *shape, *strides;
+    PyObject *base, *dtype;
+} NumpyArray;
+
 typedef struct {
     int64_t rank, first; /* its first patch */
 } Owner;
@@ -191,6 +199,8 @@ __attribute__((pure)) int64_t stretched_cell_at(const Grid *grid, int axis, doub
 PyObject *py_grid(PyObject *module, PyObject *args);
 PyObject *py_table(PyObject *module, PyObject *args);
 PyObject *py_extent(PyObject *module, PyObject *const *args, Py_ssize_t given);
+PyObject *py_pack(PyObject *module, PyObject *args);
+PyObject *py_views(PyObject *module, PyObject *args);
 PyObject *py_patches_fit(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_cover(PyObject *module, PyObject *table);
 void cover_mark(uint64_t *rows, const Grid *grid, const Box *box);

@@ -180,45 +180,6 @@ PyObject *py_stream(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
-/* Copies one patch without its ghosts, and returns where its copy ends. NULL if that would be past `end`. */
-static char *pack_patch(char *to, const char *end, const Py_buffer *patch, const int64_t *ghosts) {
-    int64_t size[3] = {1, 1, 1}, stride[3] = {0}, item = patch->itemsize;
-    const char *first = patch->buf;
-    for (int axis = 0; axis < patch->ndim; axis++) {
-        size[axis] = most(patch->shape[patch->ndim - 1 - axis] - 2 * ghosts[axis], 0);
-        stride[axis] = patch->strides[patch->ndim - 1 - axis];
-        first += ghosts[axis] * stride[axis];
-    }
-    if (size[0] * size[1] * size[2] * item > end - to) return NULL;
-    if (stride[1] == size[0] * stride[0]) size[0] *= size[1], size[1] = 1;
-    for (int64_t z = 0; z < size[2]; z++)
-        for (int64_t y = 0; y < size[1]; y++, to += size[0] * item) {
-            const char *line = first + z * stride[2] + y * stride[1];
-            if (stride[0] == item)
-                memcpy(to, line, size[0] * item);
-            else
-                for (int64_t x = 0; x < size[0]; x++) memcpy(to + x * item, line + x * stride[0], item);
-        }
-    return to;
-}
-
-PyObject *py_pack(PyObject *module, PyObject *args) {
-    PyObject *patches;
-    Py_buffer to, rows, patch;
-    int64_t ghosts[3];
-    if (!PyArg_ParseTuple(args, "w*O!y*O&", &to, &PyList_Type, &patches, &rows, by_axis, ghosts)) return NULL;
-    char *next = to.buf, *end = next + to.len;
-    for (Py_ssize_t at = 0; next && at < rows.len / 8; at++) {
-        PyObject *item = PyList_GetItem(patches, LOAD(int64_t, (const char *)rows.buf + 8 * at));
-        if (!item || PyObject_GetBuffer(item, &patch, PyBUF_STRIDES)) break;
-        next = patch.ndim <= 3 && patch.itemsize == to.itemsize ? pack_patch(next, end, &patch, ghosts) : NULL;
-        PyBuffer_Release(&patch);
-    }
-    if (next != end && !PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, "the patches must fill the array");
-    PyBuffer_Release(&to), PyBuffer_Release(&rows);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
-}
-
 PyObject *py_spans(PyObject *module, PyObject *arrays) {
     Output out = {0};
     PyObject *items = PySequence_Tuple(arrays);

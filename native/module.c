@@ -81,6 +81,7 @@ static PyMethodDef functions[] = {
     {"overlap", py_overlap, METH_O},
     {"paint", shielded_paint, METH_VARARGS},
     {"pack", py_pack, METH_VARARGS},
+    {"views", py_views, METH_VARARGS},
     {"patches_fit", (PyCFunction)(void (*)(void))py_patches_fit, METH_FASTCALL},
     {"queued_s", py_queued_s, METH_NOARGS},
     {"rows", py_rows, METH_O},

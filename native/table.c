@@ -252,15 +252,6 @@ PyObject *py_extent(PyObject *module, PyObject *const *args, Py_ssize_t given) {
     return dim == 3 ? Py_BuildValue("L(LLL)", (long long)rows, z, y, x) : Py_BuildValue("L(LL)", (long long)rows, y, x);
 }
 
-/* How a NumPy array begins, as every extension that is compiled against NumPy 1 or 2 takes it to. */
-typedef struct {
-    PyObject ob_base;
-    char *data;
-    int ndim;
-    Py_ssize_t *shape, *strides;
-    PyObject *base, *dtype;
-} NumpyArray;
-
 static bool is_plain_list(PyObject *list, PyObject *type, PyObject *dtype) {
     for (Py_ssize_t at = 0; at < PyList_GET_SIZE(list); at++) {
         PyObject *item = PyList_GET_ITEM(list, at);

@@ -93,7 +93,7 @@ class Arrays:
         """For a new layout or number of points, after which the old arrays may be freed."""
         owner = self._owner
         self.count = len(owner.columns()[0])
-        self._shapes: dict[Any, list[tuple[int, ...]]] = {}  # of patches, by margin
+        self._shapes: dict[Any, np.ndarray] = {}  # of patches, by margin
         self._stack_shapes: dict[str, Any] = {}
         self._given.clear()
         for field in owner.stored:
@@ -154,7 +154,7 @@ class Arrays:
                 return self._whole(field, last)
             if (rows["form"] == POINTER).all():
                 return self._pointed_to(field, rows["address"][-self.count :], last)
-            patches: list[Any] = [None] * len(self._patch_shapes(field))
+            patches: list[Any] = [None] * len(self._sizes(field))
             for row in rows[rows["patch"] != WHOLE]:
                 array = self._patch(field, row)
                 patches[row["patch"]] = array
@@ -171,7 +171,7 @@ class Arrays:
         if isinstance(self._owner, Unstructured):
             return (self._owner.rows_of(field),)
         if field not in self._stack_shapes:
-            shapes = self._patch_shapes(field) if isinstance(self._owner, Mesh) else [()]
+            shapes = list(map(tuple, self._sizes(field).tolist())) if isinstance(self._owner, Mesh) else [()]
             self._stack_shapes[field] = (self.count, *shapes[0]) if len(set(shapes)) == 1 else shapes
         return self._stack_shapes[field]
 
@@ -210,7 +210,7 @@ class Arrays:
         return self._split(field, self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, None, "it"))
 
     def _pointed_to(self, field: str, starts: np.ndarray, row: np.void) -> list[np.ndarray]:
-        return self._allocations.views(starts.tolist(), dtype_of(row["type"]), self._patch_shapes(field), "it")
+        return self._allocations.views(starts, dtype_of(row["type"]), self._sizes(field), "it")
 
     def _strided(self, row: np.void) -> np.ndarray:
         if not 1 <= (axes := row["size"]) <= AXES_MAX:
@@ -219,24 +219,22 @@ class Arrays:
         return self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, strides, "it")
 
     def _patch(self, field: str, row: np.void) -> np.ndarray:
-        shapes = self._patch_shapes(field)
+        shapes = self._sizes(field)
         if not 0 <= (patch := row["patch"]) < self.count:
             raise Unusable(f"has no patch {patch}, counting from 0; this rank's layout has {self.count}")
+        shape = tuple(shapes[patch].tolist())
         if row["form"] == POINTER:
-            return self._allocations.view(int(row["address"]), dtype_of(row["type"]), shapes[patch], None, "it")
-        if (array := self._strided(row)).shape != (shape := shapes[patch][-self._owner.spec.axes :]):
+            return self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, None, "it")
+        if (array := self._strided(row)).shape != (shape := shape[-self._owner.spec.axes :]):
             wanted = f"{shape}, with ghosts and the fastest axis last"
             raise Unusable(f"has the shape {array.shape} in patch {patch}, and its box needs {wanted}")
         return array
 
-    def _patch_shapes(self, field: str) -> list[tuple[int, ...]]:
-        if (margin := self._mesh().margins[field]) not in self._shapes:
-            self._shapes[margin] = list(zip(*self._sizes(field).T.tolist(), strict=True))
-        return self._shapes[margin]
-
     def _sizes(self, field: str) -> np.ndarray:
         mesh = self._mesh()
-        return (mesh.layout.hi - mesh.layout.lo + mesh.margins[field])[:, ::-1]
+        if (margin := mesh.margins[field]) not in self._shapes:
+            self._shapes[margin] = (mesh.layout.hi - mesh.layout.lo + margin)[:, ::-1].copy()
+        return self._shapes[margin]
 
     def _mesh(self) -> Mesh:
         if not isinstance(mesh := self._owner, Mesh):
@@ -258,7 +256,7 @@ class Arrays:
         if self.count and (sizes == sizes[0]).all():
             return block.reshape(self.count, *sizes[0])
         parts = np.split(block, sizes.prod(1).cumsum())[:-1]
-        return [part.reshape(shape) for part, shape in zip(parts, self._patch_shapes(field), strict=True)]
+        return [part.reshape(shape) for part, shape in zip(parts, sizes.tolist(), strict=True)]
 
 
 def _is_in(array: np.ndarray | None, allocation: np.ndarray) -> bool:

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import ctypes
 import math
+import sys
 from bisect import bisect_right, insort
-from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
+from livesteer import _native
 from livesteer.model.errors import UsageError
 
 TYPES = ("float64", "float32", "int64", "int32", "int8", "uint8", "bool")  # in the order of livesteer_type
@@ -19,7 +20,7 @@ _view = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_void_p, ctypes.c_ssize_t, c
     ("PyMemoryView_FromMemory", ctypes.pythonapi)
 )
 _WRITABLE = 0x200
-_MADE_MAX = 1 << 15  # About 10 MB.
+_NUMPY = (sys.modules.get("numpy._core._multiarray_umath") or sys.modules["numpy.core._multiarray_umath"])._ARRAY_API
 
 
 def dtype_of(code: int) -> np.dtype:
@@ -47,8 +48,6 @@ class Allocations:
     def __init__(self) -> None:
         self._starts: list[int] = []
         self._arrays: dict[int, np.ndarray] = {}
-        # Views of other memory, by type, address and shape. They own nothing, and most patches outlast a regrid.
-        self._made: defaultdict[np.dtype, dict[tuple[int, tuple[int, ...]], np.ndarray]] = defaultdict(dict)
 
     def add(self, array: np.ndarray) -> int:
         start = array.ctypes.data
@@ -70,20 +69,13 @@ class Allocations:
                 return self._arrays[start], address - start
         return None
 
-    def views(
-        self, starts: list[int], dtype: np.dtype, shapes: Sequence[tuple[int, ...]], what: str
-    ) -> list[np.ndarray]:
-        """Many arrays in C order. A regrid may make thousands, so all share one buffer that spans them."""
-        if self._starts or not starts:
-            return [self.view(start, dtype, shape, None, what) for start, shape in zip(starts, shapes, strict=True)]
-        first = present(min(starts), f"a patch of {what}")
-        span = _view(first, max(starts) - first + max(map(math.prod, set(shapes))) * dtype.itemsize, _WRITABLE)
-        if len(made := self._made[dtype]) > _MADE_MAX:
-            made.clear()
-        views: list[Any] = list(map(made.get, zip(starts, shapes, strict=True)))
-        for at in [at for at, it in enumerate(views) if it is None]:
-            views[at] = made[starts[at], shapes[at]] = np.ndarray(shapes[at], dtype, span, starts[at] - first)
-        return views
+    def views(self, starts: np.ndarray, dtype: np.dtype, shapes: np.ndarray, what: str) -> list[np.ndarray]:
+        """Many arrays in C order, each with a row of `shapes`. A regrid may make thousands."""
+        if self._starts or not len(starts):
+            pairs = zip(starts.tolist(), shapes.tolist(), strict=True)
+            return [self.view(start, dtype, shape, None, what) for start, shape in pairs]
+        present(int(starts.all()), f"a patch of {what}")
+        return _native.views(_NUMPY, np.ndarray, dtype, np.ascontiguousarray(starts), shapes)
 
     def view(
         self, address: int, dtype: np.dtype, shape: Sequence[int], strides: Sequence[int] | None, what: str
