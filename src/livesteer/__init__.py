@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 from livesteer.model.errors import (
     BadRequest,
+    Conflict,
     Incomplete,
     Overloaded,
     Resumed,
@@ -45,6 +46,7 @@ _HOMES = {
 
 __all__ = [
     "BadRequest",
+    "Conflict",
     "Field",
     "Incomplete",
     "Mesh",

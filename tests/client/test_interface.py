@@ -62,7 +62,15 @@ def test_connecting_says_what_is_wrong(served, target, token, error, words):
 def test_declared_views_and_commands_are_methods(run):
     water = run["water"]
     assert water.domain == (0, 0, 8, 4) and {"window", "add"} <= set(dir(water))
-    assert list(inspect.signature(water.add).parameters) == ["field", "value", "region", "timeout"]
+    assert list(inspect.signature(water.add).parameters) == [
+        "field",
+        "value",
+        "region",
+        "timeout",
+        "based_on",
+        "note",
+        "override",
+    ]
     assert water.echo("a").value == water.query("echo", text="a").value == {"text": "a"}
     ticket = water.add("level", np.float32(2), region=np.arange(4))
     assert (ticket.index, ticket.wait(timeout=30).pieces, water.command("add", "level", 1).index) == (1, 3, 2)

@@ -168,8 +168,9 @@ class FakeGateway:
     async def _history(self, caller, request):
         commands, limit = await self.commands(), min(request.limit, 7)
         records = [api.Record(index, command, Outcome(index, 5)) for index, command in enumerate(commands, 1)]
-        after = max(0, len(records) - limit) if request.after is None else request.after
-        return api.Records(request.id, records[after : after + limit], len(records))
+        wanted = records[request.after : request.before and request.before - 1]
+        page = wanted[-limit:] if request.after is None else wanted[:limit]
+        return api.Records(request.id, page, len(records), cut=len(page) < min(len(wanted), request.limit))
 
     async def _inspect(self, caller, request):
         return self.status(request.id)

@@ -168,17 +168,17 @@ def test_the_map_of_a_resume_that_ends_before_a_confirmed_command_is_not_given_a
 
 def test_orders_has_a_confirmed_track_though_a_resume_is_heard_during_the_call():
     with World(POND) as world:
-        user, orders = start(world), Past.orders
+        user, read_book = start(world), Past.read_book
         reach(world, 200)
         user.call(lambda run: tracks.define(run, ["peak"]))
         world.job.kill()
         leave_only_gateways(world)
 
-        async def slowly(self, seen):
+        async def slowly(self):
             await asyncio.sleep(4)
-            return await orders(self, seen)
+            return await read_book(self)
 
-        with patch.object(Past, "orders", slowly):
+        with patch.object(Past, "read_book", slowly):
             listing = user.process.create_task(user.run.orders(timeout=60))
             world.run(1)
             for name in world.names:

@@ -62,6 +62,7 @@ class Watched(Lazy):
 def _kind(monkeypatch):
     from livesteer.gateway import bodies
     from livesteer.gateway import commands as gateway_commands
+    from livesteer.log import acting
     from livesteer.model import entries, monitors
     from livesteer.rank.commands import commands
 
@@ -76,13 +77,13 @@ def _kind(monkeypatch):
     monkeypatch.setattr(rank_monitors, "Recording", Noting)
     monkeypatch.setitem(monitors.LIVE_MAX, KIND, 3)
     monkeypatch.setitem(monitors.NOUNS, KIND, KIND)
-    for module in (entries, bodies, gateway_commands, commands):
+    for module in (entries, bodies, gateway_commands, commands, acting):
         for name in {"KINDS", "MONITOR_KINDS"} & vars(module).keys():
             monkeypatch.setattr(module, name, getattr(module, name) | {KIND})
 
 
 def send(run, name, cost_us=0):
-    return run._send(api.Call("", KIND, {"name": name, "cost_us": cost_us}), {}, None)
+    return run._send(api.Call("", KIND, {"name": name, "cost_us": cost_us}), {}, None, {})
 
 
 async def done(sending):

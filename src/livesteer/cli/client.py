@@ -7,12 +7,12 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 import click
 
 from livesteer.cli import client_control, client_monitors, client_past, client_schedules
-from livesteer.cli.client_commands import command_arguments, follow, wait_option
+from livesteer.cli.client_commands import Send, command_arguments, sending
 from livesteer.cli.client_options import connected, connection_options, last_kept_option, open_run, split_line
 from livesteer.cli.client_replies import check_out, check_whole, out_option, partial_option, present
 from livesteer.cli.client_tokens import token
@@ -21,6 +21,7 @@ from livesteer.model.errors import BadRequest, SteeringError, UsageError
 
 if TYPE_CHECKING:
     from livesteer.client import Object, Run
+    from livesteer.client.options import CommandOptions
 
 _STATUS_S = 2.0
 
@@ -133,9 +134,8 @@ def watch(
 
 @click.command(cls=FreeCommand)
 @_call("command")
-@wait_option
-@connected
-def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, ...], wait: bool) -> None:
+@sending
+def command(run: Run, name: str, command: str, words: tuple[str, ...]) -> Send:
     """Change the simulation. `livesteer objects OBJECT` lists the commands.
 
     \b
@@ -147,25 +147,39 @@ def command(run: Run, as_json: bool, name: str, command: str, words: tuple[str, 
     then look in `livesteer history` before you send it again.
     """
     target = run[name]
-    values, named = _command_arguments(target, command, words)
-    follow(run, lambda: target.command(command, *values, **named), wait, as_json)
+    args = command_arguments(target, command, words)
+    return lambda **options: target._command(command, args, cast("CommandOptions", options))
 
 
 @click.command()
 @click.option("--after", type=click.IntRange(min=0), metavar="INDEX", help="Start after this. [default: the newest]")
 @click.option("--limit", type=click.IntRange(min=1), default=100, help="The most to list.")
+@click.option("--region", help="Only writes that overlap this: X0,Y0,X1,Y1, a GeoJSON file, or a name with --object.")
+@click.option("--field", help="Only writes to this field or parameter.")
+@click.option("--object", help="Only the commands and monitors of this object.")
+@click.option("--user", help="Only this user's commands.")
 @click.option("--export", type=click.Path(dir_okay=False, path_type=Path), help="Copy the whole log, for replay.")
 @click.option("--data", type=click.Path(file_okay=False), help="With --export: the gateway's --data, if it had one.")
 @connection_options
 def history(as_json: bool, after: int | None, limit: int, export: Path | None, data: str | None, **where: Any) -> None:
     """List who changed what, and at which step.
 
+    \b
+    livesteer history --object water --region estuary --field bed
+
     --export reads the log itself, so it needs the run's folder, and works after the gateway has stopped.
     """
+    filters = {name: it for name in ("region", "field", "object", "user") if (it := where.pop(name)) is not None}
     if export is not None:
+        if filters:
+            raise UsageError(f"--export copies the whole log, so it takes no --{min(filters)}")
         return _export(where["target"], export, data)
     with open_run(**where) as run:
-        records = run.history(after, limit)
+        if "region" in filters:
+            from livesteer.model.spec import Param
+
+            filters |= parse_arguments([f"region={filters['region']}"], {"region": Param(type="region")})
+        records = run.history(after, limit, **filters)
     from livesteer.cli import client_output as output
 
     output.print_json({"type": "Records", "records": records}) if as_json else output.show_history(records)
@@ -217,13 +231,6 @@ def _reporting_deaths(run: Run) -> Iterator[None]:
 def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> tuple[list[Any], dict[str, Any]]:
     params = target.view_params(view)
     return as_call(parse_arguments(words, params), params)
-
-
-def _command_arguments(target: Object, command: str, words: tuple[str, ...]) -> tuple[list[Any], dict[str, Any]]:
-    args = command_arguments(target, command, words)
-    if target.spec.traits.spatial or command != "set":
-        return as_call(args, target.command_params(command))
-    return ["timeout", args.pop("timeout")] if "timeout" in args else [], args  # `as_call` would set the others too
 
 
 def _export(target: str | None, path: Path, data: str | None) -> None:

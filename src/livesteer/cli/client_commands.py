@@ -6,24 +6,49 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial, wraps
 from typing import TYPE_CHECKING, Any
 
 import click
 
+from livesteer.cli.client_options import connected
 from livesteer.cli.client_words import parse_arguments
-from livesteer.model.errors import SteeringError
+from livesteer.model.errors import Conflict, SteeringError
 
 if TYPE_CHECKING:
     from livesteer.client import Object, Run, Ticket
     from livesteer.model.entries import Outcome
 
+Send = Callable[..., "Ticket"]  # It takes the options of a command.
 EXIT_IN_DOUBT = 3
 EXIT_RAN_IN_PART = 4
 _ENDINGS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
-wait_option = click.option(
-    "--wait/--no-wait", default=True, help="Wait until it is applied, or only until it is durably logged."
+_OPTIONS = (
+    click.option(
+        "--based-on", type=click.IntRange(min=0), metavar="INDEX", help="Refuse it if a later write overlaps it."
+    ),
+    click.option("--note", help="Say why, for the history."),
+    click.option("--override", is_flag=True, help="End another user's forcing of a parameter that it sets."),
+    click.option(
+        "--wait/--no-wait", default=True, help="Wait until it is applied, or only until it is durably logged."
+    ),
 )
+
+
+def sending(function: Callable[..., Send]) -> Callable[..., Any]:
+    """Makes a shell command of a function that takes the `run`, and returns the call that sends a command."""
+
+    @wraps(function)
+    def command(run: Run, as_json: bool, wait: bool, based_on: Any, note: Any, override: bool, **rest: Any) -> None:
+        given = {"based_on": based_on, "note": note, "override": override or None}
+        options = {name: it for name, it in given.items() if it is not None}
+        _follow(run, partial(function(run=run, **rest), **options), wait, as_json)
+
+    made = connected(command)
+    for option in reversed(_OPTIONS):
+        made = option(made)
+    return made
 
 
 def command_arguments(target: Object, command: str, words: tuple[str, ...]) -> dict[str, Any]:
@@ -32,7 +57,7 @@ def command_arguments(target: Object, command: str, words: tuple[str, ...]) -> d
     )
 
 
-def follow(run: Run, send: Callable[[], Ticket], wait: bool, as_json: bool) -> None:
+def _follow(run: Run, send: Callable[[], Ticket], wait: bool, as_json: bool) -> None:
     """Send a command, print what became of it, and exit accordingly, however the wait ends."""
     ticket, outcome, trouble = None, None, ""
     interrupts = click.get_current_context().with_resource(_catching_endings())
@@ -44,6 +69,13 @@ def follow(run: Run, send: Callable[[], Ticket], wait: bool, as_json: bool) -> N
         interrupts.clear()
     except KeyboardInterrupt:
         trouble = f"interrupted {f'after it was logged as {ticket.index}' if ticket else 'while it was being sent'}"
+    except Conflict as conflict:
+        interrupts.clear()
+        from livesteer.cli import client_output as output
+
+        told = {"type": "Failure", "code": conflict.code, "message": str(conflict), "entries": conflict.entries}
+        output.print_json(told) if as_json else output.show_history(conflict.entries)
+        raise
     except SteeringError as error:
         interrupts.clear()
         if ticket is None and error.ticket is None:

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
-from livesteer.cli.client_commands import follow, wait_option
+from livesteer.cli.client_commands import Send, sending
 from livesteer.cli.client_options import connected, last_kept_option
 from livesteer.cli.client_past import order_option
 from livesteer.cli.client_replies import check_out, out_option, partial_option, present
@@ -21,9 +22,8 @@ if TYPE_CHECKING:
 @click.argument("object")
 @click.argument("name")
 @click.argument("words", metavar="FIELD [HOW] [NAME=VALUE]...", nargs=-1, type=click.UNPROCESSED)
-@wait_option
-@connected
-def track(run: Run, as_json: bool, object: str, name: str, words: tuple[str, ...], wait: bool) -> None:
+@sending
+def track(run: Run, object: str, name: str, words: tuple[str, ...]) -> Send:
     """Keep a map of a statistic over time. HOW is max, min, first or duration.
 
     \b
@@ -33,7 +33,7 @@ def track(run: Run, as_json: bool, object: str, name: str, words: tuple[str, ...
     from livesteer.tracks.windows import params_of
 
     args = parse_arguments(words, params_of(run[object].spec))
-    follow(run, lambda: run.track(object, name, **args), wait, as_json)
+    return partial(run.track, object, name, **args)
 
 
 @click.command()
@@ -67,12 +67,24 @@ def orders(run: Run, as_json: bool, forgotten: bool) -> None:
 
 
 @click.command()
-@click.argument("name")
-@wait_option
 @connected
-def forget(run: Run, as_json: bool, name: str, wait: bool) -> None:
+def active(run: Run, as_json: bool) -> None:
+    """List the schedules, forcings and monitors that are still acting, and whose they are."""
+    from livesteer.cli import client_output as output
+
+    found = run.active()
+    if as_json:
+        return output.print_json({"type": "ActiveList", "items": found})
+    rows = [(str(it.index), it.kind, it.name, it.object, it.user) for it in found]
+    output.table(rows, ("index", "kind", "name", "object", "by"))
+
+
+@click.command()
+@click.argument("name")
+@sending
+def forget(run: Run, name: str) -> Send:
     """End a definition, track, record or alarm. What was kept can still be read."""
-    follow(run, lambda: run.forget(name), wait, as_json)
+    return partial(run.forget, name)
 
 
-COMMANDS = [track, tracked, orders, forget]
+COMMANDS = [track, tracked, orders, active, forget]

@@ -21,7 +21,7 @@ from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
 
 ROWS_SHOWN_MAX = 40
-_WORKED_OUT = ("program", "extent", "form", "reads", "calls", "space", "witness", "budget")  # by a gateway
+_WORKED_OUT = ("program", "extent", "form", "reads", "calls", "space", "witness", "budget", "until")  # by a gateway
 NAMES_SHOWN_MAX = 8
 PIPE_COLUMNS = 10_000  # so that a line is never folded for grep
 _LANES = {"frames": "by the agents, from kept steps", "boundary": "by the ranks, between steps"}
@@ -187,7 +187,7 @@ def show_history(records: Sequence[api.Record]) -> None:
             str(record.index),
             time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(at)) if (at := record.command.logged_at) else "",
             record.command.user,
-            _call(record.command),
+            _call(record.command) + (f"  # {record.command.note}" if record.command.note else ""),
             fate(record.outcome),
         )
         for record in records

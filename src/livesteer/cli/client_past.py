@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
-from livesteer.cli.client_commands import follow, wait_option
+from livesteer.cli.client_commands import Send, sending
 from livesteer.cli.client_options import connected
 from livesteer.cli.client_replies import out_option, present
 from livesteer.cli.client_schedules import read_line
@@ -36,9 +37,8 @@ def _named_view(command: Any) -> Any:
 @_named_view
 @click.option("--every", type=int, help="Steps between two replies. [default: 1]")
 @click.option("--every-time", type=float, help="Model time between two replies.")
-@wait_option
-@connected
-def record(run: Run, as_json: bool, name: str, object: str, view: str, words: Any, wait: bool, **often: Any) -> None:
+@sending
+def record(run: Run, name: str, object: str, view: str, words: Any, **often: Any) -> Send:
     """Keep a view's replies, with no client connected.
 
     \b
@@ -46,7 +46,7 @@ def record(run: Run, as_json: bool, name: str, object: str, view: str, words: An
     livesteer record map water window depth shape=200,300 --every 50
     """
     args = parse_arguments(words, run[object].view_params(view))
-    follow(run, lambda: run.record(name, object, view, args, **often), wait, as_json)
+    return partial(run.record, name, object, view, args, **often)
 
 
 @click.command(cls=FreeCommand)
@@ -54,9 +54,8 @@ def record(run: Run, as_json: bool, name: str, object: str, view: str, words: An
 @click.option("--above", type=float, help="Fire at the first step whose value is above this.")
 @click.option("--below", type=float, help="Or below this.")
 @click.option("--then", metavar="'OBJECT COMMAND ...'", multiple=True, help="A command to apply then. It can repeat.")
-@wait_option
-@connected
-def alarm(run: Run, as_json: bool, name: str, object: str, view: str, words: Any, wait: bool, **rest: Any) -> None:
+@sending
+def alarm(run: Run, name: str, object: str, view: str, words: Any, **rest: Any) -> Send:
     """Test a view at every step, with no client connected, until it passes a limit.
 
     \b
@@ -64,7 +63,7 @@ def alarm(run: Run, as_json: bool, name: str, object: str, view: str, words: Any
     """
     args = parse_arguments(words, run[object].view_params(view))
     rest["then"] = [read_line(run, line) for line in rest["then"]]
-    follow(run, lambda: run.alarm(name, object, view, args, **rest), wait, as_json)
+    return partial(run.alarm, name, object, view, args, **rest)
 
 
 @click.command()

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import click
 
-from livesteer.cli.client_commands import command_arguments, follow, wait_option
+from livesteer.cli.client_commands import Send, command_arguments, sending
 from livesteer.cli.client_options import connected, split_line
 from livesteer.cli.client_words import FreeCommand, typed
 from livesteer.model.errors import BadRequest
@@ -17,16 +18,15 @@ if TYPE_CHECKING:
 
 @click.command("command-all")
 @click.argument("lines", metavar="'OBJECT COMMAND [ARGUMENT]...'...", nargs=-1, required=True)
-@wait_option
-@connected
-def command_all(run: Run, as_json: bool, lines: tuple[str, ...], wait: bool) -> None:
+@sending
+def command_all(run: Run, lines: tuple[str, ...]) -> Send:
     """Apply several commands at one step and in order, or none of them. Put each in quotes.
 
     \b
     livesteer command-all 'breach set inflow=900' 'water add level 0.5 region=town'
     """
     calls = [read_line(run, line) for line in lines]
-    follow(run, lambda: run.command_all(calls), wait, as_json)
+    return partial(run.command_all, calls)
 
 
 @click.command(cls=FreeCommand)
@@ -34,16 +34,15 @@ def command_all(run: Run, as_json: bool, lines: tuple[str, ...], wait: bool) -> 
 @click.option("--at-step", type=int, help="Run it at the first step from this one on.")
 @click.option("--at-time", type=float, help="Run it at the first step that reaches this model time.")
 @click.option("--all", "together", is_flag=True, help="Schedule several commands, each in quotes as for command-all.")
-@wait_option
-@connected
-def schedule(run: Run, as_json: bool, words: tuple[str, ...], together: bool, wait: bool, **moment: Any) -> None:
+@sending
+def schedule(run: Run, words: tuple[str, ...], together: bool, **moment: Any) -> Send:
     """Have the simulation run a command later, even if no steering process is left by then.
 
     \b
     livesteer schedule breach set inflow=0 --at-time 3600
     """
     action: Any = [[read_line(run, line) for line in typed(words)]] if together else _read_words(run, list(words))
-    follow(run, lambda: run.schedule(*action, **moment), wait, as_json)
+    return partial(run.schedule, *action, **moment)
 
 
 @click.command()
@@ -58,11 +57,10 @@ def schedules(run: Run, as_json: bool) -> None:
 
 @click.command()
 @click.argument("index", type=click.IntRange(min=1))
-@wait_option
-@connected
-def cancel(run: Run, as_json: bool, index: int, wait: bool) -> None:
+@sending
+def cancel(run: Run, index: int) -> Send:
     """Cancel a schedule or a `follow`, by the index that `livesteer history` shows."""
-    follow(run, lambda: run.cancel(index), wait, as_json)
+    return partial(run.cancel, index)
 
 
 def read_line(run: Run, line: str) -> tuple[str, str, dict[str, Any]]:

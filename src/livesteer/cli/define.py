@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
+from functools import partial
 from typing import TYPE_CHECKING
 
 import click
 
-from livesteer.cli.client_commands import follow, wait_option
-from livesteer.cli.client_options import connected
+from livesteer.cli.client_commands import Send, sending
 from livesteer.cli.client_words import FreeCommand, typed
 
 if TYPE_CHECKING:
@@ -17,9 +17,8 @@ if TYPE_CHECKING:
 @click.command(cls=FreeCommand)
 @click.argument("words", metavar="OBJECT NAME EXPRESSION", nargs=-1, type=click.UNPROCESSED)
 @click.option("--unit", default="", help="What replies give as its unit.")
-@wait_option
-@connected
-def define(run: Run, as_json: bool, words: tuple[str, ...], unit: str, wait: bool) -> None:
+@sending
+def define(run: Run, words: tuple[str, ...], unit: str) -> Send:
     """Name an expression, so that everybody can use it as a field. `livesteer forget` ends it.
 
     \b
@@ -28,7 +27,7 @@ def define(run: Run, as_json: bool, words: tuple[str, ...], unit: str, wait: boo
     if len(given := typed(words)) != 3:
         raise click.UsageError("give an object, a name, and an expression in quotes")
     owner, name, expression = given
-    follow(run, lambda: run.define(owner, name, expression, unit), wait, as_json)
+    return partial(run.define, owner, name, expression, unit)
 
 
 COMMANDS = [define]

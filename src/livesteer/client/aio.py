@@ -9,13 +9,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Itera
 from contextlib import suppress
 from functools import partial
 from random import Random, SystemRandom
-from typing import Any
+from typing import Any, Unpack
 
 import numpy as np
 
 from livesteer.client import arguments, compound, forcing, past, tracks
 from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.follow import Follower
+from livesteer.client.options import CommandOptions, heed, taken_from
 from livesteer.client.pipeline import PendingCommand
 from livesteer.client.places import Target, file_of, locate
 from livesteer.client.reply import PACKING, Reply, whole
@@ -23,6 +24,7 @@ from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket, TicketBase
 from livesteer.client.topology import FileWatch
 from livesteer.model.cluster import split_address
+from livesteer.model.coordinates import brief
 from livesteer.model.entries import (
     ADVANCE,
     ALARM,
@@ -47,6 +49,7 @@ from livesteer.wire import api, blobs, codec, public
 
 TIMEOUT_S = 10.0
 INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # A larger array is stored beside the log.
+_PAGE_ENTRIES = 1000  # A long history is fetched so many at a time.
 RECYCLED_BYTES = 24 << 20
 UPLOAD_BYTES_PER_S = 4 << 20  # The default timeout allows for an upload as slow as this.
 
@@ -76,12 +79,21 @@ class Object(Declared):
         return whole(Reply(answer, self.spec, view, given), allow_partial)
 
     def command(self, name: str, /, *args: Any, timeout: float | None = None, **named: Any) -> asyncio.Future[Ticket]:
-        """Send a command. It takes its place in this client's order now; await the result for its ticket."""
+        """Send a command. It takes its place in this client's order now; await the result for its ticket.
+
+        Like every command, it also takes `based_on`, `note` and `override`.
+        """
+        return self._command(name, args, named, timeout, taken_from(named))
+
+    def _command(
+        self, name: str, args: tuple[Any, ...], named: dict[str, Any], timeout: float | None, options: CommandOptions
+    ) -> asyncio.Future[Ticket]:
+        """All of `named` are the simulation's arguments."""
         spec = self.spec
         if (name, len(args)) == ("set", 2) and not spec.traits.spatial and str(args[0]) in spec.params:
             named, args = {args[0]: args[1], **named}, ()  # This allows set("inflow", 300), as on a mesh.
-        given = arguments.for_command(self, name, args, named, timeout)
-        return self.run._send(api.Call(spec.name, name, given, spec.incarnation), {"": given}, timeout)
+        given = arguments.for_command(self, name, args, named, [*options, *["timeout"] * (timeout is not None)])
+        return self.run._send(api.Call(spec.name, name, given, spec.incarnation), {"": given}, timeout, options)
 
     def subscribe(
         self,
@@ -105,10 +117,15 @@ class Object(Declared):
 
     @unless_declared
     def define(
-        self, name: str, expression: str, unit: str = "", timeout: float | None = None
+        self,
+        name: str,
+        expression: str,
+        unit: str = "",
+        timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> asyncio.Future[Ticket]:
         """Name an expression, so that everybody can use it as a field until it is forgotten."""
-        return self.run.define(self.name, name, expression, unit, timeout)
+        return self.run.define(self.name, name, expression, unit, timeout, **options)
 
     @unless_declared
     def track(self, name: str, field: str, how: str = "max", **options: Any) -> asyncio.Future[Ticket]:
@@ -132,9 +149,11 @@ class Object(Declared):
         return await self.run.tiles(self.name, field, limits, hours, timeout)
 
     @unless_declared
-    def follow(self, parameter: str, times: Any, values: Any, timeout: float | None = None) -> asyncio.Future[Ticket]:
+    def follow(
+        self, parameter: str, times: Any, values: Any, timeout: float | None = None, **options: Unpack[CommandOptions]
+    ) -> asyncio.Future[Ticket]:
         """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
-        return self.run._follow(self.spec, parameter, times, values, timeout)
+        return self.run._follow(self.spec, parameter, times, values, timeout, options)
 
     async def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
@@ -206,11 +225,13 @@ class Run:
         asked = compound.Questions(self.__getitem__, questions, last_kept)
         return asked.replies(await self._ask(asked.request, timeout), allow_partial)
 
-    def command_all(self, commands: Iterable[Any], timeout: float | None = None) -> asyncio.Future[Ticket]:
+    def command_all(
+        self, commands: Iterable[Any], timeout: float | None = None, **options: Unpack[CommandOptions]
+    ) -> asyncio.Future[Ticket]:
         """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""
         args = compound.group(self.__getitem__, commands)
         parts = {f"{place}.": call["args"] for place, call in enumerate(args["commands"])}
-        return self._send(api.Call("", GROUP, args), parts, timeout)
+        return self._send(api.Call("", GROUP, args), parts, timeout, options)
 
     def schedule(
         self,
@@ -221,43 +242,56 @@ class Run:
         at_step: int | None = None,
         at_time: float | None = None,
         timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> asyncio.Future[Ticket]:
         """Have the ranks run a command, or a list as for `command_all`, once they reach a step or a model time.
 
         The ticket's outcome says whether the plan is in place. The action's own comes later, in the history.
         """
         given = compound.schedule(self.__getitem__, object, command, args, at_step, at_time)
-        return self._send(api.Call("", SCHEDULE, given), {}, timeout)
+        return self._send(api.Call("", SCHEDULE, given), {}, timeout, options)
 
-    def cancel(self, schedule: Any, timeout: float | None = None) -> asyncio.Future[Ticket]:
+    def cancel(
+        self, schedule: Any, timeout: float | None = None, **options: Unpack[CommandOptions]
+    ) -> asyncio.Future[Ticket]:
         """Cancel a schedule or a `follow`, given its index, ticket or record. That is rejected if it is over."""
         index = _whole_number("a schedule's index", getattr(schedule, "index", schedule))
         proof = {"proof": schedule._proof} if isinstance(schedule, TicketBase) else {}
-        return self._send(api.Call("", CANCEL, {"index": index, **proof}), {}, timeout)
+        return self._send(api.Call("", CANCEL, {"index": index, **proof}), {}, timeout, options)
 
     def follow(
-        self, object: str, parameter: str, times: Any, values: Any, timeout: float | None = None
+        self,
+        object: str,
+        parameter: str,
+        times: Any,
+        values: Any,
+        timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> asyncio.Future[Ticket]:
         """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
-        return self._follow(self[object].spec, parameter, times, values, timeout)
+        return self._follow(self[object].spec, parameter, times, values, timeout, options)
 
     def _follow(
-        self, spec: ObjectSpec, parameter: str, times: Any, values: Any, timeout: float | None
+        self, spec: ObjectSpec, parameter: str, times: Any, values: Any, timeout: float | None, options: CommandOptions
     ) -> asyncio.Future[Ticket]:
         args = forcing.request([it.spec for it in self.known.values()], spec, parameter, times, values)
-        return self._send(api.Call("", FOLLOW, args, spec.incarnation), {"": args}, timeout)
+        return self._send(api.Call("", FOLLOW, args, spec.incarnation), {"": args}, timeout, options)
 
-    def pause(self, at_most_s: float = PAUSE_S_DEFAULT, timeout: float | None = None) -> asyncio.Future[Ticket]:
+    def pause(
+        self, at_most_s: float = PAUSE_S_DEFAULT, timeout: float | None = None, **options: Unpack[CommandOptions]
+    ) -> asyncio.Future[Ticket]:
         """Have the run stand, if it has --allow-pause. It goes on by itself `at_most_s` after each stop."""
-        return self._send(api.Call("", PAUSE, {"at_most_s": at_most_s}), {}, timeout)
+        return self._send(api.Call("", PAUSE, {"at_most_s": at_most_s}), {}, timeout, options)
 
-    def advance(self, steps: int = 1, timeout: float | None = None) -> asyncio.Future[Ticket]:
+    def advance(
+        self, steps: int = 1, timeout: float | None = None, **options: Unpack[CommandOptions]
+    ) -> asyncio.Future[Ticket]:
         """Have a paused run stand again so many steps later. Within its timeout, `wait` waits for that too."""
-        return self._send(api.Call("", ADVANCE, {"steps": steps}), {}, timeout)
+        return self._send(api.Call("", ADVANCE, {"steps": steps}), {}, timeout, options)
 
-    def proceed(self, timeout: float | None = None) -> asyncio.Future[Ticket]:
+    def proceed(self, timeout: float | None = None, **options: Unpack[CommandOptions]) -> asyncio.Future[Ticket]:
         """Let a paused run go on."""
-        return self._send(api.Call("", PROCEED, {}), {}, timeout)
+        return self._send(api.Call("", PROCEED, {}), {}, timeout, options)
 
     async def schedules(self, timeout: float | None = None) -> list[api.Record]:
         """The schedules whose actions are still to run, in the order of the log."""
@@ -269,11 +303,17 @@ class Run:
         return records
 
     def define(
-        self, object: str, name: str, expression: str, unit: str = "", timeout: float | None = None
+        self,
+        object: str,
+        name: str,
+        expression: str,
+        unit: str = "",
+        timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> asyncio.Future[Ticket]:
         """As an object's `define`."""
         args = {"object": object, "name": name, "expression": expression, "unit": unit}
-        return self._send(api.Call("", DEFINE, args), {}, timeout)
+        return self._send(api.Call("", DEFINE, args), {}, timeout, options)
 
     def record(
         self,
@@ -285,10 +325,11 @@ class Run:
         every: int | None = None,
         every_time: float | None = None,
         timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> asyncio.Future[Ticket]:
         """Keep a view's replies, with no client connected: at every step, or so many steps or so much time apart."""
         given = past.record(self.__getitem__, name, (object, view, args), every, every_time)
-        return self._send(api.Call("", RECORD, given), {}, timeout)
+        return self._send(api.Call("", RECORD, given), {}, timeout, options)
 
     def alarm(
         self,
@@ -301,10 +342,11 @@ class Run:
         below: float | None = None,
         then: Iterable[Any] | None = None,
         timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> asyncio.Future[Ticket]:
         """Test a view at every step, and fire once it is beyond a limit. `then` is a list as for `command_all`."""
         given = past.alarm(self.__getitem__, name, (object, view, args), above, below, then)
-        return self._send(api.Call("", ALARM, given), {}, timeout)
+        return self._send(api.Call("", ALARM, given), {}, timeout, options)
 
     async def series(
         self,
@@ -339,7 +381,8 @@ class Run:
         self, object: str, name: str, *args: Any, timeout: float | None = None, **named: Any
     ) -> asyncio.Future[Ticket]:
         """As an object's `track`."""
-        return self._send(tracks.call(self[object].spec, name, args, named), {}, timeout)
+        options = taken_from(named)
+        return self._send(tracks.call(self[object].spec, name, args, named), {}, timeout, options)
 
     async def tracked(
         self,
@@ -381,32 +424,54 @@ class Run:
         listed = await self._ask(api.ListOrders(0, seen=self.session.seen, forgotten=bool(forgotten)), timeout)
         return listed.forgotten if forgotten else listed.orders
 
-    def forget(self, name: str, timeout: float | None = None) -> asyncio.Future[Ticket]:
+    def forget(
+        self, name: str, timeout: float | None = None, **options: Unpack[CommandOptions]
+    ) -> asyncio.Future[Ticket]:
         """End a definition, track, record or alarm. What was kept can still be read."""
-        return self._send(api.Call("", FORGET, {"name": name}), {}, timeout)
+        return self._send(api.Call("", FORGET, {"name": name}), {}, timeout, options)
 
     async def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
         """The run's health. With `nodes`, each agent adds its own figures."""
         return await self._ask(api.Inspect(0, bool(nodes)), timeout)
 
     async def history(
-        self, after: int | None = None, limit: int = 100, timeout: float | None = None
+        self,
+        after: int | None = None,
+        limit: int = 100,
+        timeout: float | None = None,
+        *,
+        region: Any = None,
+        field: str | None = None,
+        object: str | None = None,
+        user: str | None = None,
     ) -> list[api.Record]:
-        """Up to `limit` logged commands with their outcomes, oldest first: those after index `after`, or the newest."""
-        limit = _whole_number("limit", limit)
+        """Logged commands with their outcomes, oldest first: the first `limit` after index `after`, or else the newest.
+
+        Only those that pass all the filters count. `region` and `field` match writes as conflicts do. A named region
+        needs `object`.
+        """
+        limit, after = _whole_number("limit", limit), None if after is None else _whole_number("after", after)
+        names: dict[str, Any] = {"field": field, "object": object, "user": user}
+        if wrong := [name for name, it in names.items() if not isinstance(it, str | None)]:
+            raise BadRequest(f"{wrong[0]} must be a name, not {brief(names[wrong[0]])}")
+        if region is not None:
+            spec = self.known[object].spec if object in self.known else ObjectSpec("the run", "parameters")
+            region = arguments.region(spec, region)
+        arguments.encoded(names | {"region": region})
         records: list[api.Record] = []
-        if after is None:
-            newest = await self._ask(api.History(0, None, min(limit, 100)), timeout)
-            if _entries_in(newest.records) >= min(limit, newest.head):
-                return newest.records
-            after = max(0, newest.head - limit)
-        after = _whole_number("after", after)
-        while (count := _entries_in(records)) < limit:
-            page = await self._ask(api.History(0, after, min(limit - count, 1000)), timeout)
-            records += page.records
-            if not page.records or (after := page.records[-1].index) >= page.head:
-                break
-        return records
+        before = None
+        while True:
+            wanted = min(limit, _PAGE_ENTRIES)
+            page = await self._ask(api.History(0, after, wanted, before=before, region=region, **names), timeout)
+            records = page.records + records if after is None else records + page.records
+            count = len({it.index for it in page.records})  # A schedule's action has a record too, with its index.
+            if not (limit := limit - count) or (count < wanted and not page.cut):
+                return records
+            after, before = (None, records[0].index) if after is None else (records[-1].index, None)
+
+    async def active(self, timeout: float | None = None) -> list[api.Active]:
+        """The schedules, forcings and monitors that are still acting. Each has `index`, `name`, `user` and `kind`."""
+        return (await self._ask(api.ListActive(0), timeout)).items
 
     async def outcome(self, index: int, timeout: float | None = None) -> Outcome:
         """Wait for the outcome of anybody's command, by its index in the log."""
@@ -443,7 +508,9 @@ class Run:
     def __repr__(self) -> str:
         return f"<Run {self.run_id}, as {self.user}, who may {'steer' if self.can_steer else 'watch'}>"
 
-    def _send(self, call: api.Call, parts: dict[str, dict[str, Any]], timeout: float | None) -> asyncio.Future[Ticket]:
+    def _send(
+        self, call: api.Call, parts: dict[str, dict[str, Any]], timeout: float | None, options: CommandOptions
+    ) -> asyncio.Future[Ticket]:
         """`parts` are the arguments within the call that may be uploaded, by the prefix of their uploads' names."""
         session = self.session
         places = {at + name: (args, name) for at, args in parts.items() for name in args}
@@ -455,10 +522,13 @@ class Run:
         submit = api.Submit(0, "", 0, 0, call.object, call.command, codec.decode(data), call.incarnation)
         submit.seen = session.seen
         submit.withdraws = True
-        order = PendingCommand(submit, len(data) + size, session.loop.time() + timeout_s, session.loop.create_future())
-        order.ticket = order.acked.ticket = Ticket(order, session, self.timeout)  # type: ignore[attr-defined]
-        session.submit(order, partial(_bulk().upload, session, arrays, timeout_s) if arrays else None)
-        return order.acked
+        heed(submit, options, call.args, self.run_id)
+        pending = PendingCommand(
+            submit, len(data) + size, session.loop.time() + timeout_s, session.loop.create_future()
+        )
+        pending.ticket = pending.acked.ticket = Ticket(pending, session, self.timeout)  # type: ignore[attr-defined]
+        session.submit(pending, partial(_bulk().upload, session, arrays, timeout_s) if arrays else None)
+        return pending.acked
 
     def _ask(self, request: Any, timeout: float | None) -> Awaitable[Any]:
         return self.session.request(request, seconds(timeout, self.timeout))
@@ -541,11 +611,6 @@ def _whole_number(name: str, value: Any) -> int:
     if not isinstance(value, int | np.integer) or not 0 <= value < 1 << 62:
         raise BadRequest(f"{name} must be a whole number, 0 or more, not {value!r}")
     return int(value)
-
-
-def _entries_in(records: list[api.Record]) -> int:
-    """A schedule's action has a record too, with the same index."""
-    return records[-1].index - records[0].index + 1 if records else 0
 
 
 def _bulky(args: dict[str, Any]) -> list[str]:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from copy import deepcopy
 from pathlib import Path
 from typing import Any
@@ -14,6 +14,7 @@ import numpy as np
 
 from livesteer.client import axes, meanings, scatters
 from livesteer.client.declared import Declared
+from livesteer.client.options import PutBack
 from livesteer.model import features
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
@@ -50,13 +51,24 @@ def named(
 
 
 def for_command(
-    target: Declared, name: str, positional: tuple[Any, ...], given: dict[str, Any], timeout: Any = None
+    target: Declared, name: str, positional: tuple[Any, ...], given: dict[str, Any], options: Iterable[str] = ()
 ) -> dict[str, Any]:
-    """As `named`, with the labels of a built-in command's arrays heeded."""
+    """As `named`, with the labels of a built-in command's arrays heeded. The caller has also given these `options`."""
     spec, params = target.spec, target.command_params(name)
-    args = _by_name(spec.name, name, params, positional, given, timeout)
+    args = _by_name(spec.name, name, params, positional, given, None)
+    for option in options:
+        check_unshared(spec.name, name, params, args, option)
     if not spec.commands[name].builtin:
         return _sendable(spec, params, args)
+    written = args.get("values", args.get("value"))
+    is_put_back = args.get("how") in (None, "set") and hasattr(type(written), "run_id") and hasattr(written, "patches")
+    args = _for_builtin(spec, name, params, args)
+    if is_put_back:
+        (args := PutBack(args)).gather = written
+    return args
+
+
+def _for_builtin(spec: ObjectSpec, name: str, params: Mapping[str, Param], args: dict[str, Any]) -> dict[str, Any]:
     if not spec.traits.spatial:
         if args.keys() == {"field", "value"} and "field" not in params and str(args["field"]) in params:
             args = {str(args["field"]): args["value"]}
@@ -105,7 +117,8 @@ def _by_name(
 def check_unshared(owner: str, name: str, params: Mapping[str, Param], args: dict[str, Any], option: str) -> None:
     """Refuses one of the client's options that the caller gave, if it may as well have been meant as an argument."""
     if option in params and option not in args:
-        more = ", or as set('timeout', value) on parameters, and the client's as run.timeout" * (option == "timeout")
+        more = f", or as set({option!r}, value) on parameters" * (option == "timeout" or name == "set")
+        more += ", and the client's as run.timeout" * (option == "timeout")
         raise BadRequest(
             f"{owner}.{name} has an argument named {option}, and {option}= is the client's own; give the argument by "
             f"position{more}"

@@ -11,24 +11,27 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
-from inspect import isawaitable
+from functools import wraps
+from inspect import isawaitable, signature
 from queue import Empty, SimpleQueue
-from typing import Any
+from typing import Any, Concatenate, ParamSpec, TypeVar, Unpack
 
 import uvloop
 
 from livesteer.client import aio, compound, past, ticket
 from livesteer.client.declared import Declared, no_such_object, unless_declared
+from livesteer.client.options import CommandOptions
 from livesteer.client.places import Target
 from livesteer.client.reply import Reply, whole
 from livesteer.client.session import seconds
-from livesteer.model.entries import PAUSE_S_DEFAULT, Outcome
+from livesteer.model.entries import Outcome
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable, UsageError
-from livesteer.model.monitors import Monitor
 from livesteer.wire import api
 
+_P = ParamSpec("_P")
+_T = TypeVar("_T")
 CATALOGUE_AGE_S_MAX = 0.5
 REFRESH_S = 1.0
 _CANCEL_S = 5.0  # Another thread may be stopping the loop.
@@ -208,17 +211,28 @@ class Object(Declared):
         return whole(Reply(answer, self.spec, view, given), allow_partial)
 
     def command(self, name: str, /, *args: Any, **named: Any) -> Ticket:
-        """Send a command, and return once it is durably logged. Also takes `timeout`."""
+        """Send a command, and return once it is logged. It also takes `timeout`, `based_on`, `note` and `override`."""
         return Ticket(self._worker, self._worker.call(self._inner.command, name, *args, **named))
+
+    def _command(self, name: str, args: dict[str, Any], options: CommandOptions) -> Ticket:
+        """All of `args` are the simulation's, even those that are named as the client's options are."""
+        return Ticket(self._worker, self._worker.call(self._inner._command, name, (), args, None, options))
 
     def subscribe(self, view: str, /, *args: Any, **named: Any) -> Items:
         """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
         return Items(self._worker, self._worker.call(self._inner.subscribe, view, *args, **named))
 
     @unless_declared
-    def define(self, name: str, expression: str, unit: str = "", timeout: float | None = None) -> Ticket:
+    def define(
+        self,
+        name: str,
+        expression: str,
+        unit: str = "",
+        timeout: float | None = None,
+        **options: Unpack[CommandOptions],
+    ) -> Ticket:
         """Name an expression, so that everybody can use it as a field until it is forgotten."""
-        return Ticket(self._worker, self._worker.call(self._inner.define, name, expression, unit, timeout))
+        return Ticket(self._worker, self._worker.call(self._inner.define, name, expression, unit, timeout, **options))
 
     @unless_declared
     def track(self, name: str, field: str, how: str = "max", **options: Any) -> Ticket:
@@ -240,9 +254,11 @@ class Object(Declared):
         return self._worker.call(self._inner.tiles, field, limits, hours, timeout)
 
     @unless_declared
-    def follow(self, parameter: str, times: Any, values: Any, timeout: float | None = None) -> Ticket:
+    def follow(
+        self, parameter: str, times: Any, values: Any, timeout: float | None = None, **options: Unpack[CommandOptions]
+    ) -> Ticket:
         """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
-        return Ticket(self._worker, self._worker.call(self._inner.follow, parameter, times, values, timeout))
+        return Ticket(self._worker, self._worker.call(self._inner.follow, parameter, times, values, timeout, **options))
 
     def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step. `region` selects a part.
@@ -258,6 +274,24 @@ class Object(Declared):
     def stream(self, field: str | list[str], **options: Any) -> Items:
         """A whole field, or a list of them, from one step, in chunks of whole patches."""
         return Items(self._worker, self._worker.call(self._inner.stream, field, **options))
+
+
+def _reading(method: Callable[Concatenate[aio.Run, _P], Awaitable[_T]]) -> Callable[Concatenate[Run, _P], _T]:
+    """The blocking form of a method of the asyncio client."""
+
+    @wraps(method)
+    def call(run: Run, /, *args: _P.args, **named: _P.kwargs) -> Any:
+        result = run._worker.call(getattr(run._inner, method.__name__), *args, **named)
+        return Ticket(run._worker, result) if isinstance(result, ticket.Ticket) else result
+
+    return call
+
+
+def _sending(method: Callable[Concatenate[aio.Run, _P], Awaitable[Any]]) -> Callable[Concatenate[Run, _P], Ticket]:
+    """The same for a command, which returns once it is durably logged."""
+    call = _reading(method)
+    call.__dict__["__signature__"] = signature(method).replace(return_annotation="Ticket")
+    return call
 
 
 class Run:
@@ -308,11 +342,13 @@ class Run:
         answer = self._worker.call(self._inner.session.request, asked.request, find.left())
         return asked.replies(answer, allow_partial)
 
-    def command_all(self, commands: Iterable[Any], timeout: float | None = None) -> Ticket:
+    def command_all(
+        self, commands: Iterable[Any], timeout: float | None = None, **options: Unpack[CommandOptions]
+    ) -> Ticket:
         """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""
         commands = list(commands) if isinstance(commands, Iterator) else commands
         compound.group(find := _Finder(self, timeout), commands)  # This finds any new objects.
-        return Ticket(self._worker, self._worker.call(self._inner.command_all, commands, find.left()))
+        return Ticket(self._worker, self._worker.call(self._inner.command_all, commands, find.left(), **options))
 
     def schedule(
         self,
@@ -323,6 +359,7 @@ class Run:
         at_step: int | None = None,
         at_time: float | None = None,
         timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> Ticket:
         """Have the ranks run a command, or a list as for `command_all`, once they reach a step or a model time.
 
@@ -331,38 +368,23 @@ class Run:
         # This finds any new objects.
         compound.schedule(find := _Finder(self, timeout), object, command, args, at_step, at_time)
         named = {"at_step": at_step, "at_time": at_time, "timeout": find.left()}
-        return Ticket(self._worker, self._worker.call(self._inner.schedule, object, command, args, **named))
+        return Ticket(self._worker, self._worker.call(self._inner.schedule, object, command, args, **named, **options))
 
-    def cancel(self, schedule: Any, timeout: float | None = None) -> Ticket:
-        """Cancel a schedule or a `follow`, given its index, ticket or record. That is rejected if it is over."""
-        return Ticket(self._worker, self._worker.call(self._inner.cancel, schedule, timeout))
-
-    def follow(self, object: str, parameter: str, times: Any, values: Any, timeout: float | None = None) -> Ticket:
+    def follow(
+        self,
+        object: str,
+        parameter: str,
+        times: Any,
+        values: Any,
+        timeout: float | None = None,
+        **options: Unpack[CommandOptions],
+    ) -> Ticket:
         """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
         (find := _Finder(self, timeout))(object)
         return Ticket(
-            self._worker, self._worker.call(self._inner.follow, object, parameter, times, values, find.left())
+            self._worker,
+            self._worker.call(self._inner.follow, object, parameter, times, values, find.left(), **options),
         )
-
-    def pause(self, at_most_s: float = PAUSE_S_DEFAULT, timeout: float | None = None) -> Ticket:
-        """Have the run stand, if it has --allow-pause. It goes on by itself `at_most_s` after each stop."""
-        return Ticket(self._worker, self._worker.call(self._inner.pause, at_most_s, timeout))
-
-    def advance(self, steps: int = 1, timeout: float | None = None) -> Ticket:
-        """Have a paused run stand again so many steps later. Within its timeout, `wait` waits for that too."""
-        return Ticket(self._worker, self._worker.call(self._inner.advance, steps, timeout))
-
-    def proceed(self, timeout: float | None = None) -> Ticket:
-        """Let a paused run go on."""
-        return Ticket(self._worker, self._worker.call(self._inner.proceed, timeout))
-
-    def schedules(self, timeout: float | None = None) -> list[api.Record]:
-        """The schedules whose actions are still to run, in the order of the log."""
-        return self._worker.call(self._inner.schedules, timeout)
-
-    def define(self, object: str, name: str, expression: str, unit: str = "", timeout: float | None = None) -> Ticket:
-        """As an object's `define`."""
-        return Ticket(self._worker, self._worker.call(self._inner.define, object, name, expression, unit, timeout))
 
     def record(
         self,
@@ -374,12 +396,13 @@ class Run:
         every: int | None = None,
         every_time: float | None = None,
         timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> Ticket:
         """Keep a view's replies, with no client connected: at every step, or so many steps or so much time apart."""
         # This finds any new objects.
         past.record(find := _Finder(self, timeout), name, (object, view, args), every, every_time)
         named = {"every": every, "every_time": every_time, "timeout": find.left()}
-        return Ticket(self._worker, self._worker.call(self._inner.record, name, object, view, args, **named))
+        return Ticket(self._worker, self._worker.call(self._inner.record, name, object, view, args, **named, **options))
 
     def alarm(
         self,
@@ -392,44 +415,14 @@ class Run:
         below: float | None = None,
         then: Iterable[Any] | None = None,
         timeout: float | None = None,
+        **options: Unpack[CommandOptions],
     ) -> Ticket:
         """Test a view at every step, and fire once it is beyond a limit. `then` is a list as for `command_all`."""
         then = list(then) if isinstance(then, Iterator) else then
         # This finds any new objects.
         past.alarm(find := _Finder(self, timeout), name, (object, view, args), above, below, then)
         named = {"above": above, "below": below, "then": then, "timeout": find.left()}
-        return Ticket(self._worker, self._worker.call(self._inner.alarm, name, object, view, args, **named))
-
-    def series(
-        self,
-        name: str,
-        since_step: int | None = None,
-        until_step: int | None = None,
-        *,
-        order: int | None = None,
-        attempt: int | None = None,
-        timeout: float | None = None,
-    ) -> past.Series:
-        """A record's values over time. Both steps are included. `order` and `attempt` pick an earlier one."""
-        how = {"order": order, "attempt": attempt, "timeout": timeout}
-        return self._worker.call(self._inner.series, name, since_step, until_step, **how)
-
-    def recorded(
-        self,
-        name: str,
-        *,
-        at_step: int | None = None,
-        at_time: float | None = None,
-        order: int | None = None,
-        timeout: float | None = None,
-    ) -> Reply:
-        """A record's newest reply at or before a step or a model time, or its newest of all."""
-        how = {"at_step": at_step, "at_time": at_time, "order": order, "timeout": timeout}
-        return self._worker.call(self._inner.recorded, name, **how)
-
-    def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
-        """The alarms that have not been forgotten, whether they have fired or not."""
-        return self._worker.call(self._inner.alarms, timeout)
+        return Ticket(self._worker, self._worker.call(self._inner.alarm, name, object, view, args, **named, **options))
 
     def track(self, object: str, name: str, *args: Any, timeout: float | None = None, **named: Any) -> Ticket:
         """As an object's `track`."""
@@ -455,38 +448,23 @@ class Run:
             self.objects(timeout)
         return self._worker.call(self._inner.tracked, object, name, order=order, **how)
 
-    def tiles(
-        self, object: str, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None
-    ) -> str:
-        """As an object's `tiles`."""
-        return self._worker.call(self._inner.tiles, object, field, limits, hours, timeout)
-
-    def orders(self, timeout: float | None = None, *, forgotten: bool = False) -> list[Monitor]:
-        """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`.
-
-        With `forgotten` it gives those that have ended and can still be read, by giving their `index` as `order`.
-        """
-        return self._worker.call(self._inner.orders, timeout, forgotten=forgotten)
-
-    def forget(self, name: str, timeout: float | None = None) -> Ticket:
-        """End a definition, track, record or alarm. What was kept can still be read."""
-        return Ticket(self._worker, self._worker.call(self._inner.forget, name, timeout))
-
-    def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
-        """The run's health. With `nodes`, each agent adds its own figures."""
-        return self._worker.call(self._inner.status, nodes, timeout)
-
-    def history(self, after: int | None = None, limit: int = 100, timeout: float | None = None) -> list[api.Record]:
-        """Up to `limit` logged commands with their outcomes, oldest first: those after index `after`, or the newest."""
-        return self._worker.call(self._inner.history, after, limit, timeout)
-
-    def outcome(self, index: int, timeout: float | None = None) -> Outcome:
-        """Wait for the outcome of anybody's command, by its index in the log."""
-        return self._worker.call(self._inner.outcome, index, timeout)
-
-    def set_budget(self, budget: float, timeout: float | None = None) -> None:
-        """Set the share of step time that steering may add, such as 0.05."""
-        self._worker.call(self._inner.set_budget, budget, timeout)
+    cancel = _sending(aio.Run.cancel)
+    define = _sending(aio.Run.define)
+    forget = _sending(aio.Run.forget)
+    pause = _sending(aio.Run.pause)
+    advance = _sending(aio.Run.advance)
+    proceed = _sending(aio.Run.proceed)
+    active = _reading(aio.Run.active)
+    schedules = _reading(aio.Run.schedules)
+    orders = _reading(aio.Run.orders)
+    alarms = _reading(aio.Run.alarms)
+    series = _reading(aio.Run.series)
+    recorded = _reading(aio.Run.recorded)
+    tiles = _reading(aio.Run.tiles)
+    status = _reading(aio.Run.status)
+    history = _reading(aio.Run.history)
+    outcome = _reading(aio.Run.outcome)
+    set_budget = _reading(aio.Run.set_budget)
 
     def close(self) -> None:
         if self._worker.running:

@@ -16,6 +16,7 @@ _Method = TypeVar("_Method", bound=Callable[..., Any])
 
 # Built-in views that are newer than some solvers' commands of the same names, which stay the methods.
 _GIVE_WAY = ("livesteer.views.flux:Flux", "livesteer.views.totals:Totals")
+_FOR_COMMANDS = {"based_on": None, "note": None, "override": False}
 
 
 class NoSuchObject(BadRequest, KeyError):
@@ -148,7 +149,7 @@ class Declared:
 
 def _signature(params: Mapping[str, Param], is_view: bool) -> Signature | None:
     """For help() and completion. None where a declaration's names or order are not valid in Python."""
-    options = {"timeout": None} | ({"allow_partial": False, "last_kept": False} if is_view else {})
+    options = {"timeout": None} | ({"allow_partial": False, "last_kept": False} if is_view else _FOR_COMMANDS)
     try:
         declared = [
             Parameter(name, Parameter.POSITIONAL_OR_KEYWORD, default=Parameter.empty if p.required else p.default)

@@ -33,6 +33,7 @@ class Reply:
         self.view = view
         self.args = args
         self.skipped = skipped
+        self.run_id = answer.run_id
         self.attempt = answer.attempt
         self.step = answer.step
         self.time = answer.time

@@ -244,15 +244,19 @@ class Session:
     def _receive(self, link: Link, response: Any) -> None:
         id = response.id
         kind = type(response)
+        replies = (response,) if kind is api.Reply else response.replies if kind is api.Replies else ()
+        for reply in (response.reply,) if kind is api.Recorded else replies:
+            reply.run_id = self.run_id
         if id not in self._calls:
             if follower := self.followers.by_id.get(id):
                 return follower.receive(response) if link is follower.link else None
+            if kind is api.Failure:
+                self.seen = self.seen.after(response)
             return link.send(response) if kind is api.Echo else self.pipeline.receive(link, response)
         if kind is api.Failure:
             return self._failed(link, id, self._calls[id], response.error())
         if type(call := self._calls[id]) is Opening:
             call.answered_on = link
-        replies = (response,) if kind is api.Reply else response.replies if kind is api.Replies else ()
         for reply in replies:
             if reply.missing and self._may_do_better(link, call, response):
                 return

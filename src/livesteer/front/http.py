@@ -41,6 +41,7 @@ GRACE_S = 0.5  # The gateway has so long to report a timeout itself, since its a
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
 STATUSES["rank_died"] = STATUSES["ended"] = 503
 STATUSES["forgotten"] = STATUSES["unlogged"] = STATUSES["resumed"] = 409  # The client needs a new name.
+STATUSES["conflict"] = 409
 HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": "default-src 'self'; img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; "
@@ -198,8 +199,11 @@ async def read_call(
     _check_unrepeated(request)
     query = dict(request.query)
     own = [name for name in query if name.removeprefix(OPTION) in kind.__struct_fields__]
-    options = read_options({name: query.pop(name) for name in own}, kind)
+    given = {name: query.pop(name) for name in own}
     args = await read_body(request, dict[str, Any]) or {}
+    if (note := f"{OPTION}note") in args and note not in given:  # A long one doesn't fit in an address.
+        given[note] = args.pop(note)
+    options = read_options(given, kind)
     if twice := args.keys() & query.keys():
         raise BadRequest(f"{twice.pop()} is in both the body and the query string")
     args |= {name: arguments.from_text(it, None if it[:1] == '"' else params.get(name)) for name, it in query.items()}

@@ -82,6 +82,17 @@ class HistoryOptions(Options):
     limit: Count = 100
 
 
+class SearchOptions(HistoryOptions):
+    before: Count | None = None
+
+
+class Filters(Struct, forbid_unknown_fields=True):
+    region: Any = None
+    field: str | None = None
+    object: str | None = None
+    user: str | None = None
+
+
 class OutcomeOptions(Options):
     proof: str = ""
 
@@ -103,6 +114,9 @@ class CommandOptions(SeenOptions):
     born: Count = 0
     incarnation: Count | None = None
     void: bool = False
+    based_on: Count | None = None
+    note: str = ""
+    override: bool = False
 
 
 class SeriesOptions(Options):
@@ -137,6 +151,8 @@ def make_app() -> web.Application:
             web.get("/api/status", _status),
             web.get("/api/objects", _objects),
             web.get("/api/history", _history),
+            web.post("/api/history", _history),
+            web.get("/api/active", _active),
             web.get(view, _view),
             web.post(view, _view),
             web.get(view + "/updates", _updates, allow_head=False),
@@ -187,11 +203,22 @@ async def _objects(request: web.Request) -> web.StreamResponse:
 
 
 async def _history(request: web.Request) -> web.StreamResponse:
-    """Lists logged commands. A list that is too long is marked `cut`, so read it in pages with `after`."""
-    options = read_options(dict(request.query), HistoryOptions)
-    return await json_response(
-        request, await ask(request, api.History(0, options.after, options.limit, False, options.timeout), options)
-    )
+    """Lists the logged commands that pass the filters `region`, `field`, `object` and `user`. A page may be `cut`."""
+    names = dict.fromkeys(Filters.__struct_fields__, Param(type="str")) | {"region": REGION}
+    it, args = await read_call(request, SearchOptions, names)
+    try:
+        filters = msgspec.structs.asdict(msgspec.convert(args, Filters))
+    except msgspec.ValidationError as error:
+        offered = ", ".join([*SearchOptions.__struct_fields__, *names])
+        raise BadRequest(f"bad query string: {error} (the options are {offered})") from None
+    asked = api.History(0, it.after, it.limit, timeout_s=it.timeout, before=it.before, **filters)
+    return await json_response(request, await ask(request, asked, it))
+
+
+async def _active(request: web.Request) -> web.StreamResponse:
+    """Lists the schedules, forcings and monitors that are still acting, with their users."""
+    options = read_options(dict(request.query), Options)
+    return await json_response(request, await ask(request, api.ListActive(0, options.timeout), options))
 
 
 async def _outcome(request: web.Request) -> web.StreamResponse:
@@ -418,6 +445,7 @@ async def _submit(
     )
     submit.seen = options.newest_seen
     submit.uploads = uploads or []
+    submit.based_on, submit.note, submit.override = options.based_on, options.note, options.override
     again = {"client": client, "seq": seq, "born": options.born} if options.client else {}
     head_before = log.head
     ack = await ask(request, submit, options)

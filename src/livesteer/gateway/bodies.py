@@ -16,7 +16,7 @@ from livesteer.gateway import control, monitors, track_monitors
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.past import defining
-from livesteer.gateway.placing import with_regions_placed
+from livesteer.gateway.placing import line_margin, with_regions_placed
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
 from livesteer.model.definitions import define, with_definitions
@@ -40,7 +40,8 @@ from livesteer.model.entries import (
     Blob,
     Command,
 )
-from livesteer.model.errors import BadRequest
+from livesteer.model.errors import BadRequest, Unauthorized
+from livesteer.model.footprint import is_line
 from livesteer.model.units import units_of
 from livesteer.wire import api, blobs, codec
 
@@ -58,14 +59,19 @@ class BodyEncoder:
     def make(self, user: str, request: api.Submit) -> tuple[Command, bytes]:
         if self._log.sealed:
             raise BadRequest("the run has ended, and takes no more commands")
+        if len(request.note) > api.NOTE_CHARS_MAX:
+            raise BadRequest(f"a note has {api.NOTE_CHARS_MAX} characters at most, not {len(request.note)}")
         call = api.Call(request.object, request.command, request.args, request.incarnation)
         blobs.check_together(list(map(blobs.size_of, request.uploads)))
         command = self._command(call, request.uploads)
         if not command.key and command.name in MONITOR_KINDS:
             command = monitors.admit(self._run_state, command)
+        is_forget = not command.key and command.name == FORGET
+        if is_forget and (why := self._run_state.expected_monitors().live[command.args["name"]].not_for(user)):
+            raise Unauthorized(why)  # The ranks test it again, since the name may change hands on its way.
         if not command.key and command.name == SCHEDULE:
             self._bills.check_debt(user, command.parts[0])
-        command = replace(command, format=FORMAT)
+        command = replace(command, format=FORMAT, note=request.note)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
         body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen)))
         if len(body) > ENTRY_BYTES_MAX:
@@ -111,6 +117,7 @@ class BodyEncoder:
         traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "builtin": declared.builtin}
         traits |= {"blob": uploads[0], "more_blobs": tuple(uploads[1:])} if uploads else {}
         traits |= {"surveyed": reach.needs_survey(spec, call.command, args, uploads), "queued": declared.queued}
+        traits["margin"] = line_margin(spec) if is_line(args.get("region")) else ()
         command = Command(spec.key, call.command, args, **traits)
         return replace(command, units=units_of(spec, command))
 

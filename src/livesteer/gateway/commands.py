@@ -13,10 +13,12 @@ from livesteer.gateway.bodies import BodyEncoder
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.command_queue import CommandQueue, Request
+from livesteer.gateway.history import records_of
 from livesteer.gateway.recorder import Recorder
-from livesteer.gateway.run_state import RunState, SentMonitor
+from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tickets import Tickets
 from livesteer.log import Refusal, Refused, Submission
+from livesteer.log.conflicts import Guard
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import CANCEL, MONITOR_KINDS, SCHEDULE, Command, client_in_log
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
@@ -30,7 +32,9 @@ CLIENT_ID_MAX = 128
 
 def _digest(request: api.Submit, args: dict[str, object], uploads: object) -> tuple[bytes, int]:
     """Of what the client asked for, and its size. Logs keep these, so what they cover must not change."""
-    encoded = codec.encode((request.object, request.command, args, request.incarnation, uploads))
+    options = request.based_on, request.overlooks_own, request.note, request.override
+    given = options if options != (None, False, "", False) else ()
+    encoded = codec.encode((request.object, request.command, args, request.incarnation, uploads, *given))
     return blake2b(encoded, digest_size=16).digest(), len(encoded)
 
 
@@ -63,6 +67,9 @@ class Commands:
         recorder.on_poke = self._queue.log_changed
         recorder.receipts.on_whole = bills.take
         self._refresh: asyncio.Future[None] | None = None
+        self._unlogged: dict[tuple[str, int], Command] = {}  # These monitors' commands are on their way to the log.
+        run_state.monitors_after = self._monitors_after
+        self._explaining: set[asyncio.Task[None]] = set()
 
     def submit(self, caller: Caller, request: api.Submit, respond: Respond, objection: str | None = None) -> None:
         """Raises, with nothing logged, if the command can't be considered now. An `objection` refuses it for good."""
@@ -78,10 +85,7 @@ class Commands:
         client = client_in_log(caller.user, request.client)
         command = body = refusal = None
         kinds: frozenset[str] = frozenset()
-        if is_monitor:  # An earlier copy of it must not seem to have taken its name.
-            sent = self._run_state.monitors_sent
-            name = (request.client, request.seq)
-            sent[:] = [it for it in sent if it.index or (it.command.client, it.command.seq) != name]
+        self._unlogged.pop((client, request.seq), None)  # An earlier copy must not seem to have taken its name.
         try:
             if request.void:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
@@ -89,6 +93,7 @@ class Commands:
                 raise Overloaded("the command waited too long while more were sent, and was withdrawn; send fewer", 1.0)
             if objection:
                 raise BadRequest(objection)
+            self._check_basis(request)
             made = self._bodies.make(caller.user, request)
             if self._log.branch:
                 self._recorder.refuse_if_late(made[0])
@@ -96,7 +101,7 @@ class Commands:
             if not command.key and command.name == CANCEL:
                 self._tickets.check_not_lost(command.args["index"], request.args.get("proof", ""))
             kinds = command.kinds
-        except (BadRequest, Overloaded) as error:
+        except (BadRequest, Overloaded, Unauthorized) as error:
             command = body = None
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
         digest, size = _digest(request, request.args | request.untyped, request.uploads)
@@ -110,6 +115,7 @@ class Commands:
             refusal,
             partial(_older_digests, request),
             kinds,
+            Guard(request.based_on, request.overlooks_own, request.override, self._run_state.time),
         )
 
         def refuse(error: SteeringError) -> None:
@@ -129,26 +135,36 @@ class Commands:
             self._queue.offer(caller, Request(enter, refuse, client, request.seq, size))
         else:
             if is_monitor:
-                respond = self._expect_monitor(command, respond)
+                respond = self._expect_monitor((client, request.seq), command, respond)
             own = self.bills.guess(command)
             action = self.bills.guess(command.parts[0]) if own.kind == SCHEDULE else None
             cancels = command.args["index"] if own.kind == CANCEL else 0
             load = blobs.load_of(command.uploads)
             self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, own, action, cancels))
 
-    def _expect_monitor(self, command: Command, respond: Respond) -> Respond:
-        """Count on it until it is applied or refused, since its sender's next command may."""
-        run_state = self._run_state
-        run_state.monitors_sent.append(sent := SentMonitor(command))
+    def _expect_monitor(self, name: tuple[str, int], command: Command, respond: Respond) -> Respond:
+        """Its sender's next command may count on it, without waiting for its ack."""
+        self._unlogged[name] = command
 
         def answered(response: api.Response) -> None:
-            if isinstance(response, api.Ack):
-                sent.index = response.index
-            elif sent in run_state.monitors_sent:
-                run_state.monitors_sent.remove(sent)
+            if self._unlogged.get(name) is command:
+                del self._unlogged[name]
             respond(response)
 
         return answered
+
+    def _monitors_after(self, index: int) -> list[tuple[int, Command]]:
+        unlogged = [(0, it) for name, it in self._unlogged.items() if not self._log.has_answered(*name)]
+        return self._log.monitors_after(index) + unlogged
+
+    def _check_basis(self, request: api.Submit) -> None:
+        """A restored log gives the indices of the commands that it lacks to others."""
+        log, index = self._log, request.based_on or 0
+        if 0 < request.based_on_attempt <= log.last_old_attempt and log.lineage.epoch_of(index) == log.epoch != 0:
+            raise BadRequest(
+                f"based_on shows command {index}, and the log has since been restored from a backup that lacks it; "
+                "look at the run again"
+            )
 
     def _check_log(self, request: api.Submit) -> None:
         """A log that is behind the tree or a client would give an index out twice."""
@@ -175,7 +191,18 @@ class Commands:
         if error is None:
             self._recorder.adopt(logged.result())
             respond(api.Ack(id, logged.result(), self._tickets.sign(logged.result(), request.client, request.seq)))
+        elif isinstance(error, Refused) and error.entries:
+            self._explaining.add(task := asyncio.ensure_future(self._explain(id, error, respond)))
+            task.add_done_callback(self._explaining.discard)
         elif isinstance(error, Refused):
             respond(api.Failure(id, error.code, error.message, error.retry_after_s, final=True))
         else:
             respond(api.Failure.of(id, error if isinstance(error, SteeringError) else Unavailable(repr(error))))
+
+    async def _explain(self, id: int, conflict: Refused, respond: Respond) -> None:
+        """If the entries can't be read now, the client sends the command again, and gets the same conflict."""
+        try:
+            records = await records_of(self._log, list(conflict.entries), with_actions=False)
+        except SteeringError as error:
+            return respond(api.Failure.of(id, Unavailable(str(error))))
+        respond(api.Failure(id, conflict.code, conflict.message, final=True, entries=records))

@@ -31,6 +31,8 @@ def follow(
     times, values = series.checked(name, param, *given.values())
     columns = {"times": times, "values": values}
     inline = {label: it.tolist() for label, it in columns.items() if getattr(asked, label) is not None}
+    if "times" not in inline:  # The log must know when the forcing is over, and can't read an upload.
+        inline["until"] = float(times[-1])
     units = {name: param.unit} if param.unit else {}
     first = Command(spec.key, "set", {name: float(values[0])}, effects=spec.effects, builtin=True, units=units)
     return Command("", FOLLOW, inline, parts=(first,), blob=next(iter(uploads), None), more_blobs=tuple(uploads[1:]))

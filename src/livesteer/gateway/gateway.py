@@ -22,7 +22,7 @@ from livesteer.gateway.feed import LogFeed, OwnFeed
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.forwarded_writes import ForwardedWrites
 from livesteer.gateway.gathers import Gathers
-from livesteer.gateway.history import Forcings, read_history
+from livesteer.gateway.history import active, read_history
 from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.past import defining
 from livesteer.gateway.past.service import Past
@@ -68,7 +68,6 @@ class Gateway:
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
         self._log_unread = log.is_unread
-        self._forcings = Forcings(log)
         self._histories = asyncio.Semaphore(2)  # Each history loads megabytes before its front can count them.
 
     async def start(self) -> None:
@@ -344,15 +343,19 @@ class Gateway:
             case api.Describe():
                 return await listings.objects(self.recorder, self.past, request)
             case api.ListOrders():
-                return await listings.orders(self.log, self.recorder, self.past, self._track_store, request)
+                return await listings.monitors(self.log, self.recorder, self.past, self._track_store, request)
             case api.ReadSeries() | api.ReadRecorded() | api.ListAlarms():
                 return await self.past.answer(request)
-            case api.History():
+            case api.History() | api.ListActive():
                 await self.recorder.hear_the_nodes()
                 if self.recorder.broken:  # A command that the answer lacks would seem safe to send again.
                     raise Unavailable(self.recorder.broken)
+                if isinstance(request, api.ListActive):
+                    return api.ActiveList(request.id, await active(self.log, self.run_state, self.past))
+                needs_specs = request.region is not None or request.field is not None
+                specs = await listings.known_objects(self.run_state, self.past) if needs_specs else {}
                 async with self._histories:
-                    return await read_history(self.log, self._forcings, request)
+                    return await read_history(self.log, self.run_state, specs, request)
             case api.Inspect():
                 found = await self._ask_nodes() if request.nodes else None
                 connected = await self.presence.everywhere(request.timeout_s / 4) if request.connected else None

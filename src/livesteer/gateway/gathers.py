@@ -150,9 +150,8 @@ class Gathers:
             columns = list(map(max, columns or declared, declared))
         fields = spec.fields | {text: resolve(spec, text).field for text in request.fields}
         spec = msgspec.structs.replace(spec, fields=fields, defined={})
-        return bulk.Manifest(
-            gather, reply.attempt, mark, spec, request.fields, region, portions, reply.missing, shared, columns
-        )
+        facts = request.fields, region, portions, reply.missing, shared, columns, self._cluster.run_id
+        return bulk.Manifest(gather, reply.attempt, mark, spec, *facts)
 
     async def keep(self, request: bulk.Keep) -> None:
         """A node that the tree doesn't reach has its lease renewed at its bulk port, where its chunks are read."""

@@ -1,15 +1,19 @@
-"""Regions in the commands of a parameters object, which has no coordinates of its own. The solver means its meshes'."""
+"""Regions that no object's coordinates come with: in a parameters object's commands, and in a search of the history."""
 
 from __future__ import annotations
 
 import math
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import Any
 
-from livesteer.model import crs
+from livesteer.model import crs, params
+from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
+from livesteer.model.footprint import EVERYWHERE, Box, box_of, is_line
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
+from livesteer.views.common import REGION
 
 
 def with_regions_placed(
@@ -22,6 +26,29 @@ def with_regions_placed(
     regions = [name for name, it in spec.commands[command].params.items() if it.type == "region"]
     spaces = [it for it in run if it.domain]
     return args | {name: _placed(args[name], spaces) for name in regions if isinstance(args.get(name), dict) and spaces}
+
+
+def line_margin(spec: ObjectSpec) -> tuple[float, ...]:
+    """The size of a mesh's coarsest cell along x and y. A line writes no further from itself than that."""
+    if not spec.traits.boxes:
+        return ()
+    even = [(spec.domain[spec.dim + axis] - spec.domain[axis]) / spec.cells[axis] for axis in range(2)]
+    stretched = [max([b - a for a, b in pairwise(edges)], default=0.0) for edges in spec.coordset or ((), ())]
+    return tuple(map(max, even, stretched))
+
+
+def searched_box(wire: Any, spec: ObjectSpec | None, run: Iterable[ObjectSpec]) -> Box:
+    """Of a region by which the history is filtered. Without an object, it is in the coordinates of the run's meshes."""
+    spaces = [spec] if spec and spec.domain else [it for it in run if it.domain]
+    if spec and (spec.domain or isinstance(wire, str)):
+        wire = params.drawn_region(spec, "region", REGION, wire)
+    elif isinstance(wire, str):
+        raise BadRequest(f"{brief(wire)} is the name of a region, so give the object that has it too")
+    else:
+        wire = _placed(wire, spaces) if spaces and isinstance(wire, dict) else wire
+        wire = Region.parse(params.across_row(wire) if any([it.is_row for it in spaces]) else wire).to_wire()
+    margins = [it for it in map(line_margin, spaces) if it and is_line(wire)]
+    return box_of(wire, [max(it) for it in zip(*margins, strict=True)]) or EVERYWHERE
 
 
 def _placed(wire: Any, spaces: list[ObjectSpec]) -> Any:

@@ -4,9 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import math
+from collections.abc import Callable
 from functools import lru_cache
-
-from msgspec import Struct
 
 from livesteer.budget.allowance import Allowance
 from livesteer.model import bits, cover
@@ -43,11 +42,6 @@ def _with_key(data: bytes) -> tuple[ObjectSpec, str]:
     return (spec := _decode_spec(data)), query_key(spec)
 
 
-class SentMonitor(Struct, eq=False):
-    command: Command
-    index: int = 0  # It is set once the order is logged.
-
-
 class RunState:
     def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt = 0
@@ -62,7 +56,8 @@ class RunState:
         self.budget = lambda: cluster.budget  # as it has been set. The ranks take a new one up a few steps later.
         self.timed_views: dict[bytes, float] = {}  # A rank takes so long for each view that is about to be recorded.
         self.orders = Monitors()  # in force. It is replaced at each change.
-        self.monitors_sent: list[SentMonitor] = []  # These went through this gateway, and may not have applied yet.
+        # It gives the commands about monitors that are logged after an index, or are on their way to the log.
+        self.monitors_after: Callable[[int], list[tuple[int, Command]]] = lambda index: []
         self.undefinings = 0  # Counts the times that a definition has gone, so that its name may mean something else.
         self._defined: frozenset[int] = frozenset()  # The definitions in force have these indices.
         self._orders_listed = b""
@@ -228,11 +223,7 @@ class RunState:
 
     def expected_monitors(self) -> Monitors:
         """As a command that is logged now will find them, unless another gateway's comes first."""
-        self.monitors_sent = [it for it in self.monitors_sent if not 0 < it.index <= self.applied]
-        orders = self.orders.copy() if self.monitors_sent else self.orders
-        for it in self.monitors_sent:
-            orders.apply(it.index, it.command, self.step)
-        return orders
+        return self.orders.then(self.monitors_after(self.applied))
 
     def _find_view(self, name: str, view: str, path: str | None) -> tuple[ObjectSpec, str, str, View]:
         """An object's declaration and query key, and a view's path and instance. Give `path` if it isn't declared."""

@@ -109,8 +109,7 @@ class TrackStore:
         """With no index it is the newest track of that name, and an earlier one's copy never stands in for that."""
         if index is None:
             await self._past.run_position.load()
-            listed = await self._past.listed()
-            newest = listed.live.get(name) or listed.ended.get(name)
+            newest = await self._past.newest_named(name)
             index = newest.index if newest and newest.kind == TRACK else None
         for _ in range(_TRIES):  # Another gateway may be replacing it.
             heads = [it for it in await self._copies.read(_heads) if it.order.name == name and self._has_happened(it)]

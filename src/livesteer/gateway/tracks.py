@@ -159,7 +159,11 @@ class Tracks:
                 run_state.is_current
                 and (run_state.attempt >= seen.attempt and run_state.applied >= seen.index)
                 and (run_state.step >= query.step_min or run_state.vitals.ended)
-                and run_state.expected_monitors().live.get(name) == run_state.orders.live.get(name)
+                and (
+                    run_state.expected_monitors().live.get(name) == run_state.orders.live.get(name)
+                    or self._store.is_catching_up  # What the log holds for that name may be many steps away.
+                    or run_state.vitals.ended
+                )
             ),
             deadline,
         )

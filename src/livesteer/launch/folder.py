@@ -30,10 +30,10 @@ from livesteer.front.tokens import (
 from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.model.errors import SteeringError, UsageError
+from livesteer.model.monitors import OWNER
 
 CONNECTION = "connection.json"
 HOSTS = "hosts"  # only a real cluster's folder has this
-OWNER = "owner"  # the user that connection.json's token belongs to
 
 logger = logging.getLogger(__name__)
 

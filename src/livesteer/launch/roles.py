@@ -297,6 +297,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     topology.void_predecessors_locks(Path(role.folder), cluster, role.index, data)
     log = await open_for_gateway(cluster, Path(role.folder), data, role.index)
     stack.push_async_callback(log.close)
+    log.keep_archive(data / f"history-index-{role.index}.sqlite")
     gateway = Gateway(cluster, role.index, log, data, role.listen)
     gateway.seed = seed_path(Path(role.folder), cluster) if cluster.restore else None
     address = _bound(role, place.public)

@@ -19,10 +19,12 @@ import asyncio
 import inspect
 import logging
 import secrets
+from bisect import bisect_right
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from itertools import takewhile
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
@@ -30,14 +32,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import resume
+from livesteer.log.acting import Move
 from livesteer.log.committed import Committed, snapshot_state
+from livesteer.log.conflicts import ENTRIES_MAX, Guard
+from livesteer.log.footprints import summary_of
 from livesteer.log.history import outcome_bytes
+from livesteer.log.index import Index
 from livesteer.log.records import EPOCHS, Damaged, Refusal, tag_of
 from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Refused, Submission, answer_to, clip
 from livesteer.log.state import State
 from livesteer.log.store import SLOW_SYNC_S, RefusedStore, Store, cancel
 from livesteer.model.cluster import Restore, Topology
-from livesteer.model.entries import ENTRY_BYTES_MAX, Outcome, Progress
+from livesteer.model.entries import ENTRY_BYTES_MAX, GROUP, Command, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
 
 if TYPE_CHECKING:
@@ -75,11 +81,12 @@ class _Submit(Struct, array_like=True, tag=True):
     body: bytes | None
     refusal: Refusal | None
     kinds: frozenset[str]
+    guard: Guard | None
 
     @classmethod
     def of(cls, it: Submission) -> _Submit:
         refusal = Refusal(it.refusal.code, clip(it.refusal.message), it.refusal.retry_after_s) if it.refusal else None
-        return cls(it.client, int(it.born), it.seq, it.digest, it.body, refusal, it.kinds)
+        return cls(it.client, int(it.born), it.seq, it.digest, it.body, refusal, it.kinds, it.guard)
 
 
 class _Save(Struct, array_like=True, tag=True):
@@ -122,6 +129,7 @@ class CommandLog(Committed):
         super().__init__(store, state, run_id)
         self.store = store
         self.run_id = run_id
+        self.index = Index(store, self._history)
         self.on_change: Callable[[], None] = lambda: None
         self.problem = ""  # It says why the last round failed, if it did.
         self.refusal = ""  # It says why the store was not opened, if it wasn't.
@@ -136,7 +144,9 @@ class CommandLog(Committed):
         self._heard = 0  # This is the highest position that the store's watch has named.
         self._written: dict[int, int] = {}  # Each writer has its last position here.
         self._claims: dict[int, float] = {}  # These writers want a turn, and each is waited for until its time.
-        self._lookups: set[asyncio.Task[None]] = set()  # These tasks look for answers that the state has shed.
+        self._lookups: set[asyncio.Task[None]] = set()  # These tasks read old parts of the log for submissions.
+        self._searching: dict[str, asyncio.Task[Any]] = {}  # A client's next command waits for this one of them.
+        self._archiver: asyncio.Task[None] | None = None
         self._looking = asyncio.Semaphore(2)
         self._vet: Callable[[], Awaitable[None]] | None = None  # It is set until the store has been read.
         self._worker: asyncio.Task[None] | None = None
@@ -181,7 +191,7 @@ class CommandLog(Committed):
 
     async def close(self) -> None:
         worker, self._worker = self._worker, None
-        await cancel(worker, self._snapshotter, *self._lookups)
+        await cancel(worker, self._snapshotter, self._archiver, *self._lookups)
         self._fail_queue("the command log is closed")
         await self.store.close()
         marker, self.marker = self.marker, None
@@ -192,6 +202,31 @@ class CommandLog(Committed):
     def is_unread(self) -> bool:
         return self._vet is not None
 
+    def keep_archive(self, path: Path) -> None:
+        """From now on, old entries are found through an archive in this file."""
+
+        async def keep() -> None:
+            while self.is_unread:
+                await asyncio.sleep(POLL_S)
+            await self.index.keep_archive(path)
+
+        self._archiver = None if self.refusal else asyncio.create_task(keep())
+
+    def acting(self, time: float) -> list[Move]:
+        """The schedules and forcings that are acting once the run has reached this model time."""
+        return self._state.acting.listed(time, self._state.outcome_of)
+
+    @property
+    def with_monitors(self) -> list[int]:
+        """The entries that may begin, fire or end a monitor, in order."""
+        return self._state.acting.with_monitors
+
+    def monitors_after(self, index: int) -> list[tuple[int, Command]]:
+        """The later commands that may begin or end a monitor, without their arrays, as far as they are in memory."""
+        indices = self.with_monitors[bisect_right(self.with_monitors, index) :]
+        found = [(it.index, summary_of(it.body).command) for it in self._history.recent(indices)]
+        return [it for it in found if it[1].name != GROUP and it[0] not in self._state.control.skipped]
+
     def submit(self, submission: Submission, answered: Answered | None = None) -> asyncio.Future[int]:
         """Gives the entry's index. Raises Refused if that is final, and Unavailable if the fate is open.
 
@@ -199,12 +234,45 @@ class CommandLog(Committed):
         """
         known = self._state.clients.get(submission.client)
         if known and known.has_shed(submission.seq) and self._worker and len(self._lookups) < LOOKUPS_MAX:
-            return self._look_up(replace(submission, body=None), known.position, answered)
-        return self._submit(submission, answered, _Submit.of(submission) if self._sends_forwarded_writes else None)
+            return self._aside(self._look_up(replace(submission, body=None), known.position), answered)
+        is_new = not self.has_answered(submission.client, submission.seq)
+        if not (is_new and self._worker and (self._is_far(submission.guard) or submission.client in self._searching)):
+            return self._submit(submission, answered, True)
+        if len(self._lookups) >= LOOKUPS_MAX:
+            return self._enqueue(lambda draft: None, size=2 * QUEUE_BYTES_MAX, answered=answered)  # It finds no room.
+        search = asyncio.create_task(self._search_and_submit(submission, self._searching.get(submission.client)))
+        self._searching[submission.client] = search
 
-    def _submit(
-        self, submission: Submission, answered: Answered | None, forwarded_write: Struct | None
-    ) -> asyncio.Future[int]:
+        async def answer() -> int:
+            return await (await search)
+
+        return self._aside(answer(), answered)
+
+    def _has_requests(self) -> bool:
+        return bool(self._queue)
+
+    def _is_far(self, guard: Guard | None) -> bool:
+        """Whether to search for its conflicts in a round would hold up the others in it."""
+        if not guard or guard.based_on is None or len(guard.found) >= ENTRIES_MAX:
+            return False
+        return not self.index.is_near(guard.based_on)
+
+    async def _search_and_submit(self, submission: Submission, before: asyncio.Task[Any] | None) -> asyncio.Future[int]:
+        """An entry never changes, so the round need only search those that have come since."""
+        try:
+            if before:
+                await asyncio.wait([before])
+            while submission.body and (guard := submission.guard) and self._is_far(guard):
+                search, head, count = guard.search(submission.body), self.head, ENTRIES_MAX - len(guard.found)
+                found = await self.index.find(search, guard.based_on or 0, head + 1, count, False, self._has_requests)
+                submission = replace(submission, guard=replace(guard, based_on=head, found=(*guard.found, *found)))
+            return self._submit(submission, None, True)
+        finally:
+            if self._searching.get(submission.client) is asyncio.current_task():
+                del self._searching[submission.client]
+
+    def _submit(self, submission: Submission, answered: Answered | None, may_forward: bool) -> asyncio.Future[int]:
+        forwarded_write = _Submit.of(submission) if may_forward and self._sends_forwarded_writes else None
         refusal = submission.refusal
         size = 4 * min(len(refusal.message), MESSAGE_CHARS_MAX) if refusal else len(submission.body or b"")
         size = min(size, ENTRY_BYTES_MAX) + len(submission.client) + 128
@@ -222,24 +290,27 @@ class CommandLog(Committed):
             size = sum(map(outcome_bytes, it.outcomes))
             done = self._enqueue(lambda draft: draft.save(it.attempt, it.outcomes), size, reserved=True)
         else:
-            submission = Submission(it.client, it.born, it.seq, it.digest, it.body, it.refusal, kinds=it.kinds)
-            done = self._submit(submission, None, None)
+            submission = Submission(
+                it.client, it.born, it.seq, it.digest, it.body, it.refusal, list, it.kinds, it.guard
+            )
+            done = self._submit(submission, None, False)
         done.add_done_callback(asyncio.Future.exception)
 
-    def _look_up(self, submission: Submission, last: int, answered: Answered | None) -> asyncio.Future[int]:
+    async def _look_up(self, submission: Submission, last: int) -> int:
         """An answer never changes, so this holds up no round."""
-        request = _Request(lambda draft: None, 0, self._loop.create_future(), answered=answered)
+        async with self._looking:
+            return answer_to(submission, await self._history.answer(submission.client, submission.seq, last))
 
-        async def look() -> int:
-            async with self._looking:
-                return answer_to(submission, await self._history.answer(submission.client, submission.seq, last))
+    def _aside(self, work: Coroutine[Any, Any, int], answered: Answered | None) -> asyncio.Future[int]:
+        """Answers a request by work that is done outside the rounds."""
+        request = _Request(lambda draft: None, 0, self._loop.create_future(), answered=answered)
 
         def settle(task: asyncio.Task[Any]) -> None:
             self._lookups.discard(task)
             closed = Unavailable("the command log is closed")
             request.settle(closed if task.cancelled() else task.exception() or task.result())
 
-        task: asyncio.Task[Any] = asyncio.create_task(look())
+        task: asyncio.Task[Any] = asyncio.create_task(work)
         task.add_done_callback(settle)
         self._lookups.add(task)
         return request.future
@@ -395,6 +466,7 @@ class CommandLog(Committed):
     def _adopt(self, read: CommandLog) -> None:
         self._state = read._state
         self._history = read._history
+        self.index = read.index
         self._written = read._written
         self._snapshotter = read._snapshotter
         self._vet = None
@@ -426,7 +498,7 @@ class CommandLog(Committed):
 
     def _answers_to_forwarded_writes(self) -> list[Any]:
         answers = []
-        draft = Draft(self._state)
+        draft = Draft(self._state, self.index)
         for request in takewhile(lambda it: it.forwarded_write_until, self._queue):
             try:
                 answer = request.decide(draft)
@@ -466,7 +538,7 @@ class CommandLog(Committed):
         while self._loop.time() < deadline:
             if claiming := losses >= LOSSES_BEFORE_CLAIM:
                 self.store.claim(self.position, self._writer)
-            draft = Draft(self._state)
+            draft = Draft(self._state, self.index)
             answers = await self._decide(draft)
             record = draft.record(self._writer, even_if_empty=claiming)  # Only a record ends a claim.
             if await self._offer(record, draft.head, answers):
@@ -518,6 +590,7 @@ class CommandLog(Committed):
         for stored in found:
             record, entries = self._state.apply(stored)
             self._history.add(entries, record.all_outcomes())
+            self.index.add(entries)
             self._written[record.writer] = self.position
             self._claims.pop(record.writer, None)
             idle = self._snapshotter is None or self._snapshotter.done()

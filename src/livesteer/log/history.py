@@ -55,6 +55,9 @@ class _Series(Generic[T]):
             while len(cache) > CACHED_MAX or self._cached_bytes > CACHED_BYTES_MAX:
                 self._cached_bytes -= self._size(cache.pop(item.index - len(cache) + 1))
 
+    def cached(self, indices: list[int]) -> list[T]:
+        return [self._cache[it] for it in indices if it in self._cache]
+
     def is_cached(self, index: int) -> bool:
         return index in self._cache
 
@@ -127,9 +130,12 @@ class History:
         return await self._entries.get(after, min(after + count_max, state.head), bytes_max, state.position)
 
     async def outcomes(self, after: int, count_max: int) -> list[Outcome]:
+        return [self.state.amend(outcome) for outcome in await self.first_outcomes(after, count_max)]
+
+    async def first_outcomes(self, after: int, count_max: int) -> list[Outcome]:
+        """As they were first saved, before any fork."""
         after, state = max(after, 0), self.state
-        found = await self._outcomes.get(after, min(after + count_max, state.saved), float("inf"), state.position)
-        return [state.amend(outcome) for outcome in found]
+        return await self._outcomes.get(after, min(after + count_max, state.saved), float("inf"), state.position)
 
     async def actions(self, indices: list[int]) -> dict[int, Outcome]:
         """What became of the actions of these schedules, in rising order. One that the ranks never kept has none."""
@@ -157,6 +163,10 @@ class History:
             low, high = (probe, high) if stored and stored[0][0] == 1 else (low, probe)
             probe = (low + high) // 2
         return sum([it.saved + len(it.outcomes) for it in await _read(self._store, low, 1)]) if low else 0
+
+    def recent(self, indices: list[int]) -> list[Entry]:
+        """Those of these entries that are in memory."""
+        return self._entries.cached(indices)
 
     def is_recent(self, index: int) -> bool:
         state, entries, outcomes = self.state, self._entries, self._outcomes

@@ -38,6 +38,7 @@ class Refusal(Struct, frozen=True, array_like=True):
     code: str
     message: str
     retry_after_s: float | None = None
+    entries: tuple[int, ...] = ()  # A conflict has the indices of the entries that stand in the way.
 
 
 class Decision(Struct, frozen=True, array_like=True):

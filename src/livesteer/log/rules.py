@@ -14,6 +14,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import forgotten, records
+from livesteer.log.conflicts import Guard, Referee
+from livesteer.log.index import Index
 from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Decision, Gap, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.cluster import Layout, Topology
@@ -28,11 +30,14 @@ REUSED = "not logged, since another command has this name (seq {}); never reuse 
 class Refused(SteeringError):
     """A final refusal: no copy of this command can ever apply."""
 
-    def __init__(self, code: str, message: str, retry_after_s: float | None = None) -> None:
+    def __init__(
+        self, code: str, message: str, retry_after_s: float | None = None, entries: tuple[int, ...] = ()
+    ) -> None:
         super().__init__(message)
         self.code = code  # type: ignore[misc]
         self.message = message
         self.retry_after_s = self.retry_after = retry_after_s
+        self.entries = entries  # It conflicts with the entries that have these indices.
 
 
 class Forgotten(Unavailable):
@@ -67,6 +72,7 @@ class Submission(Struct, frozen=True):
     refusal: RefusalLike | None = None
     older_digests: Callable[[], list[bytes]] = list  # It gives what `digest` would be in logs of earlier formats.
     kinds: frozenset[str] = frozenset()  # `body` holds entries of these kinds.
+    guard: Guard | None = None
 
 
 def clip(text: str) -> str:
@@ -87,15 +93,17 @@ def answer_to(submission: Submission, receipt: StoredAnswer) -> int:
     if digest != records.tag(submission.digest) and digest not in map(records.tag, submission.older_digests()):
         raise Refused(BadRequest.code, REUSED.format(submission.seq))
     if isinstance(answer, Refusal):
-        raise Refused(answer.code, answer.message, answer.retry_after_s)
+        raise Refused(answer.code, answer.message, answer.retry_after_s, answer.entries)
     return answer
 
 
 class Draft:
     """Each method returns or raises its answer. One that raises anything but Refused or Unlogged changed nothing."""
 
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, index: Index | None = None) -> None:
+        """It needs the log's `index` to decide a submission that has a guard."""
         self.state = state
+        self._referee = Referee(state, index) if index else None
         self.head = state.head
         self.saved = state.saved
         self.control = state.control
@@ -149,6 +157,8 @@ class Draft:
             if isinstance(result, bytes):
                 self.head += 1
                 self.kinds |= submission.kinds
+                if self._referee:
+                    self._referee.add(result)
             self._seqs[client] = seq
             self._receipts[client, seq] = digest, self.head if isinstance(result, bytes) else result
         receipt = self._receipts.get((client, seq)) or self.state.clients[client].receipt(seq)
@@ -207,7 +217,10 @@ class Draft:
             return Refusal(BadRequest.code, f"a command takes 1 to {ENTRY_BYTES_MAX} bytes; send less at a time")
         if self.head - self.saved >= BACKLOG_MAX:
             return Refusal(Overloaded.code, f"{BACKLOG_MAX} commands are waiting for the simulation", 0.5)
-        return submission.body
+        if not submission.guard:
+            return submission.body
+        assert self._referee
+        return self._referee.refusal(submission.body, submission.guard) or submission.body
 
     def save(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
         """Saves the outcomes of entries that extend the saved prefix, and the revisions and actions that are news."""

@@ -17,6 +17,7 @@ import msgspec
 from msgspec import Struct
 
 from livesteer.log import forgotten, records
+from livesteer.log.acting import Acting, Move
 from livesteer.log.records import TAG_BYTES, Control, Damaged, Decision, Record, Refusal
 from livesteer.model.entries import ALARM, RAN, RECORD, Entry, Outcome, genesis, unknown_kind
 from livesteer.wire.api import PIPELINE_MAX
@@ -105,13 +106,14 @@ class State(Struct):
     crc: int | None = None  # This is the CRC-32C of all records.
     with_arrays: list[int] = []  # These entries may name large arrays.
     with_orders: list[int] = []  # These entries may begin or end a record or an alarm.
+    acting: Acting = msgspec.field(default_factory=Acting)
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # Finding a plain dict's first key slows down as keys are dropped.
 
     @classmethod
     def empty(cls, run_id: str) -> State:
-        return cls(records.first_link(run_id), genesis(run_id), crc=0)
+        return cls(records.first_link(run_id), genesis(run_id), crc=0, acting=Acting(is_whole=True))
 
     @classmethod
     def restore(cls, snapshot: bytes) -> State:
@@ -122,6 +124,9 @@ class State(Struct):
             state.dropped = forgotten.every_name()
         if snapshot[0] < records.LISTED_CLOSINGS_FORMAT and (state.upgraded or state.last_closing):
             state.crc = None  # It lacks `old_closings`, so the records are read in its place.
+        if not state.acting.is_whole and state.kinds:
+            state.crc = None  # It lacks `acting`.
+        state.acting.is_whole = True
         return state
 
     def snapshot(self) -> bytes:
@@ -161,6 +166,10 @@ class State(Struct):
             self.acted_step = _latest(self.actions.values())
         self.acted_step = max(self.acted_step, _latest(record.actions))
         self.kinds.update(record.kinds)
+        for entry in entries:
+            self.acting.add(entry.index, entry.body, self.outcome_of)
+        if self.acting.awaited:
+            self.acting.note([*record.all_outcomes(), *record.actions])
         if stored[0] < records.MARKED_FORMAT:
             self._note_older_format()
         self.unsnapped_bytes += len(stored) + RECORD_WEIGHT
@@ -181,6 +190,12 @@ class State(Struct):
     def amend(self, outcome: Outcome) -> Outcome:
         """An entry's first saved outcome, as it stands after the forks."""
         return self.control.amend(self.revised.get(outcome.index, outcome))
+
+    def outcome_of(self, move: Move) -> Outcome | None:
+        """As it stands after the forks, and after the skips that this attempt has yet to come to."""
+        if move.index in self.control.skipped or move.index in self.control.skipping:
+            return Outcome(move.index, None, "skipped")
+        return self.amend(move.outcome) if move.outcome and not move.outcome.action else move.outcome
 
     def _note_action(self, action: Outcome) -> None:
         self.actions.pop(action.index, None)

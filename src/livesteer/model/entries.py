@@ -85,6 +85,8 @@ class Command(Struct, frozen=True, omit_defaults=True):
     units: dict[str, str] = {}
     surveyed: bool = False  # it is rejected unless all of its input has somewhere to go, by `commands.reach`
     queued: bool = False  # as it was declared; this decides only whether it may share a vote
+    note: str = ""  # Its sender has written this about it, for people.
+    margin: tuple[float, ...] = ()  # If its region is a line, it may write so far from that along x and y.
 
     @property
     def kinds(self) -> frozenset[str]:

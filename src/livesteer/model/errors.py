@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Any, ClassVar
 
 
@@ -24,8 +25,21 @@ class Resumed(BadRequest):
     code = "resumed"
 
 
+class Conflict(SteeringError):
+    """The command would overwrite what its sender has not seen, or end another user's forcing. It will never apply.
+
+    `entries` has the history's records of the first 16 commands that stand in its way.
+    """
+
+    code = "conflict"
+
+    def __init__(self, message: str, entries: Sequence[Any] = ()) -> None:
+        super().__init__(message)
+        self.entries = list(entries)
+
+
 class Unauthorized(SteeringError):
-    """The token is wrong, revoked or may only watch. The request changed nothing."""
+    """The token is wrong, revoked or may only watch, or its user may not end that. The request changed nothing."""
 
     code = "unauthorized"
 

@@ -1,8 +1,8 @@
-"""Orders: logged commands that stay in force under a name. They are definitions, tracks, records and alarms.
+"""Monitors: logged commands that stay in force under a name. They are definitions, tracks, records and alarms.
 
-Every rank holds an equal registry, and changes it only by applying the log, or from what all ranks know alike. So an
-order begins and ends at one step everywhere, with no vote, and needs no steering process to go on. Checkpoints keep the
-registry, and gateways learn it with the list of objects. A monitor goes by its object's name, so it outlives a
+Every rank holds an equal registry, and changes it only by applying the log, or from what all ranks know alike. So a
+monitor begins and ends at one step everywhere, with no vote, and needs no steering process to go on. Checkpoints keep
+the registry, and gateways learn it with the list of objects. A monitor goes by its object's name, so it outlives a
 deletion.
 """
 
@@ -15,11 +15,13 @@ from msgspec.structs import replace
 
 from livesteer.model.entries import ALARM, DEFINE, FORGET, RECORD, TRACK, Command
 
+OWNER = "owner"  # The token in connection.json belongs to this user, who may end anybody's monitor or schedule.
 NAME_CHARS_MAX = 100
 LIVE_MAX = {DEFINE: 256, TRACK: 32, RECORD: 2048, ALARM: 256}
 LIVE_BYTES_MAX = 4 << 20  # of all their commands
 ENDED_MAX = 64
 _ORIGINS_MAX = 1024
+_OWNED_FORMAT = 6  # Before it, anybody could forget any monitor.
 NOUNS = {DEFINE: "definition", TRACK: "track", RECORD: "record", ALARM: "alarm"}
 
 
@@ -70,6 +72,10 @@ class Monitor(Struct, frozen=True, omit_defaults=True):
             "order it anew once you have raised the budget or made it cheaper"
         )
 
+    def not_for(self, user: str) -> str:
+        """Why this user may not forget it, or nothing."""
+        return not_for(user, f"the {NOUNS[self.kind]} {self.name!r}", self.command.user)
+
     def __repr__(self) -> str:
         steps = f"since step {self.step}" + f", stopped at {self.stopped_step}" * (self.stopped_step is not None)
         return f"<{NOUNS[self.kind]} {self.name!r} of {self.object}, by {self.command.user} {steps}>"
@@ -109,21 +115,32 @@ class Monitors(Struct, omit_defaults=True):
                 return not alarm.state
         return outlives
 
-    def copy(self) -> Monitors:
-        return replace(self, live=dict(self.live), ended=dict(self.ended))
+    def then(self, coming: list[tuple[int, Command]]) -> Monitors:
+        """As they will be once the ranks have come to these commands, each with its index. It changes nothing."""
+        expected = replace(self, live=dict(self.live), ended=dict(self.ended)) if coming else self
+        for index, command in coming:
+            if not expected._clash(command):
+                expected.apply(index, command, -1)
+        return expected
 
     def objection(self, command: Command) -> str:
         """Why a monitor can't be added or forgotten, or nothing."""
-        kind, name = command.name, command.args["name"]
-        if kind == FORGET:
-            return "" if name in self.live else f"there is no definition, track, record or alarm named {name!r}"
-        if other := self.live.get(name):
-            return f"the name {name!r} is taken by the {NOUNS[other.kind]} of {other.command.user}; forget that first"
+        kind = command.name
+        if (clash := self._clash(command)) or kind == FORGET:
+            return clash
         if len(self.of(kind)) >= LIVE_MAX[kind]:
             return f"a run may have {LIVE_MAX[kind]} {NOUNS[kind]}s at a time; forget one first"
         if _size(command) + sum([it.size for it in self.live.values()]) > LIVE_BYTES_MAX:
             return f"definitions, tracks, records and alarms may take {LIVE_BYTES_MAX >> 20} MiB in all to describe"
         return ""
+
+    def _clash(self, command: Command) -> str:
+        other = self.live.get(name := command.args["name"])
+        if not other:
+            return f"there is no definition, track, record or alarm named {name!r}" if command.name == FORGET else ""
+        if command.name != FORGET:
+            return f"the name {name!r} is taken by the {NOUNS[other.kind]} of {other.command.user}; forget that first"
+        return "" if command.format < _OWNED_FORMAT else other.not_for(command.user)
 
     def apply(self, index: int, command: Command, step: int) -> None:
         """It never fails, so that an entry can be repeated after another has been skipped."""
@@ -151,12 +168,21 @@ class Monitors(Struct, omit_defaults=True):
         self.live[name] = replace(self.live[name], stopped_step=step)
 
 
+def not_for(user: str, what: str, its_user: str) -> str:
+    """Why this user may not end a monitor, a schedule or a forcing, or nothing."""
+    if user in (its_user, OWNER):
+        return ""
+    return f"{what} belongs to {its_user}, and only that user or the user {OWNER!r} may end it"
+
+
 def for_the_log(saved: bytes) -> bytes:
     """The part of a checkpoint's registry that is checked against the log: the alarms whose firings have run ahead."""
-    orders = msgpack.decode(saved, type=Monitors) if saved else Monitors()
-    alarms = [it for it in (*orders.live.values(), *orders.ended.values()) if it.state.get("index") in orders.ahead]
+    monitors = msgpack.decode(saved, type=Monitors) if saved else Monitors()
+    alarms = [
+        it for it in (*monitors.live.values(), *monitors.ended.values()) if it.state.get("index") in monitors.ahead
+    ]
     live = {str(it.index): replace(it, command=replace(it.command, args={})) for it in alarms}
-    return saved and msgpack.encode(Monitors(live, ahead=orders.ahead))
+    return saved and msgpack.encode(Monitors(live, ahead=monitors.ahead))
 
 
 def _size(command: Command) -> int:

@@ -18,6 +18,7 @@ TIMEOUT_S_MAX = 300.0
 PIPELINE_MAX = 256  # So many of a client's commands may be unanswered at once.
 QUESTIONS_MAX = 64  # One QueryAll may have so many questions.
 CALLS_MAX = 256  # One Group may have so many calls.
+NOTE_CHARS_MAX = 4096
 TRACKED = "tracked"  # This view of the run itself reads a track.
 
 Step = Annotated[int, Meta(ge=-(2**62), le=2**62)]
@@ -101,6 +102,8 @@ class Seen(Struct, frozen=True, array_like=True):
             if response.is_ahead:
                 return self.then(response.attempt, response.outcome.step, 0)
             return self.then(0, -1, response.outcome.index)
+        if kind is Failure and response.entries:  # The client will look again, and must then be shown these.
+            return self.then(0, -1, response.entries[-1].index)
         if kind is Status and response.state in ("running", "paused"):  # It has been told of any resume.
             return self.then(response.attempt, -1, 0)
         return self
@@ -226,6 +229,7 @@ class Reply(Message):
     missing: list[Gap] = []
     ended: bool = False  # True if this is the run's last step.
     ordinal: int = 0  # The attempt has published so many steps, up to this one. Their numbers may jump.
+    run_id: str = ""  # It is never sent. The Python client fills it in on arrival.
 
 
 class Replies(Message):
@@ -348,6 +352,12 @@ class Submit(Message):
     # The client had seen this when it gave the command, which applies only after that step, or is refused.
     seen: Seen = Seen()
     withdraws: bool = False  # Its sender gives up at a timeout of its own, so a gateway never does that for it.
+    # It is refused as a conflict if a write with a higher index than this overlaps it.
+    based_on: Annotated[int, Meta(ge=0, le=2**62)] | None = None
+    based_on_attempt: int = 0  # That index is from a reply of this attempt, which a restore may have left behind.
+    overlooks_own: bool = False  # If True, its own user's writes are no conflict.
+    note: str = ""
+    override: bool = False  # If True, it may end another user's forcing.
 
 
 class Ack(Message):
@@ -489,7 +499,7 @@ class AlarmList(Message):
 
 
 class History(Message):
-    """Answered by Records: the entries after `after`, or the newest if it is None.
+    """Answered by Records: of the entries that pass the filters, the first after `after`, or the newest if it is None.
 
     A schedule's record is followed by one for its action, with the same index; `limit` doesn't count those.
     With `scheduled`, there are only the schedules whose actions are still to run.
@@ -501,7 +511,12 @@ class History(Message):
     limit: int = 100
     scheduled: bool = False
     timeout_s: float = 10.0
-    forcings: bool = False  # If True, there are only the `follow` commands that no later command has ended.
+    forcings: bool = False  # If True, there are only the `follow` commands that are still acting.
+    before: int | None = None  # Only the entries with lower indices count.
+    region: Any = None
+    field: str | None = None
+    object: str | None = None
+    user: str | None = None
 
 
 class Record(Struct, frozen=True):
@@ -514,6 +529,26 @@ class Records(Message):
     records: list[Record]
     head: int
     cut: bool = False  # True if some records are left out for their size.
+
+
+class ListActive(Message):
+    """Answered by ActiveList, which shows every command that has been acked."""
+
+    timeout_s: float = 10.0
+
+
+class Active(Struct, frozen=True):
+    """A schedule, a forcing or a monitor that is still acting."""
+
+    index: int
+    kind: str  # It is schedule, follow, alarm, record, track or define.
+    name: str  # A forcing has its parameter's name, and a schedule has none.
+    user: str
+    object: str  # A schedule has none.
+
+
+class ActiveList(Message):
+    items: list[Active]  # The oldest is first.
 
 
 class Inspect(Message):
@@ -611,6 +646,7 @@ class Failure(Message):
     message: str
     retry_after_s: float | None = None
     final: bool = False
+    entries: list[Record] = []  # A conflict has the commands that stand in the way here.
 
     @classmethod
     def of(cls, id: int, error: errors.SteeringError, final: bool = False) -> Failure:
@@ -619,6 +655,8 @@ class Failure(Message):
     def error(self) -> errors.SteeringError:
         if self.code == errors.Overloaded.code:
             return errors.Overloaded(self.message, self.retry_after_s or 0.1)
+        if self.code == errors.Conflict.code:
+            return errors.Conflict(self.message, self.entries)
         kinds = (errors.BadRequest, errors.Resumed, errors.Unauthorized, errors.RankDied, errors.Ended)
         return {kind.code: kind for kind in kinds}.get(self.code, errors.Unavailable)(self.message)
 
@@ -638,6 +676,7 @@ Request = (
     | AboutPast
     | AskTiles
     | History
+    | ListActive
     | Inspect
     | SetBudget
 )
@@ -658,6 +697,7 @@ Response = (
     | AlarmList
     | Tiles
     | Records
+    | ActiveList
     | Status
     | Failure
 )

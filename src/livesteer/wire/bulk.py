@@ -149,6 +149,7 @@ class Manifest(Message, frozen=True):
     missing: list[api.Gap]
     shared: bool  # agents take CPU from the ranks, so each gives only a trickle
     columns: list[tuple[int, ...]] | None = None  # as in a portion, if there is none
+    run_id: str = ""
 
     @property
     def dtypes(self) -> dict[str, np.dtype]:

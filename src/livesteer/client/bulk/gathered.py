@@ -35,6 +35,7 @@ def describe(manifest: bulk.Manifest) -> dict[str, Any]:
         "object": {name: getattr(spec, name) for name in _GEOMETRY},
         **({"fields": list(units.items())} if several else {"field": manifest.fields[0], "unit": only(units)}),
         "region": manifest.region,
+        "run_id": manifest.run_id,
         "attempt": manifest.attempt,
         "step": mark.step,
         "time": mark.time,
@@ -65,13 +66,15 @@ class Gathered(Fields):
     array, or a Zarr array for a store. `patches` has their level, lo, hi and rank; for points, id, position and rank.
     """
 
+    run_id = ""  # A store that an earlier release wrote doesn't name its run.
+
     def __init__(
         self, facts: dict[str, Any], patches: np.ndarray, values: dict[str, Any], missing: list[api.Gap]
     ) -> None:
         spec, table = msgspec.convert(facts["object"], ObjectSpec), patches.view(np.recarray)
         super().__init__(spec, table, values, units_in(facts), facts["region"], facts["step"], facts["time"], missing)
         self.stagger = sum([1 << "xyz".index(axis) for axis in facts.get("staggered", ())])
-        self.attempt, self.index = facts["attempt"], facts["index"]
+        self.run_id, self.attempt, self.index = facts.get("run_id", ""), facts["attempt"], facts["index"]
         self.complete = not missing
 
     def __len__(self) -> int:

@@ -150,10 +150,10 @@ class Alarms:
         void = [it for it in indices if it in log.retested and (it in skipped or it in log.skipping)]
         for index in [it for it in indices if it not in skipped and it not in void][:1]:
             return self._book.commands[index].args | {"index": index}
-        orders = self._run_position.orders
-        for order in (orders.live.get(alarm.command.args["name"]), *orders.ended.values()) if log.epoch else ():
-            if order and order.index == alarm.index and order.state and order.state["index"] not in indices:
-                return order.state
+        monitors = self._run_position.monitors
+        for monitor in (monitors.live.get(alarm.command.args["name"]), *monitors.ended.values()) if log.epoch else ():
+            if monitor and monitor.index == alarm.index and monitor.state and monitor.state["index"] not in indices:
+                return monitor.state
         watch = self._watches.get(alarm.index) if self._attempt == self._run_position.attempt else None
         if not (indices := [it for it in indices if it not in void]) or not watch or watch.value is None:
             return {}
@@ -302,7 +302,9 @@ class Alarms:
         seen |= {"unit": watch.last.form.unit if watch.last else "", "problem": watch.problem}
         seen |= await self._place_of(alarm, watch.tested_step or 0)
         command = Command("", GROUP, seen | {"steps_missed": watch.missed}, alarm.command.user, client)
-        command = replace(command, parts=alarm.command.parts, format=FORMAT, logged_at=time.time())
+        command = replace(
+            command, parts=alarm.command.parts, note=alarm.command.note, format=FORMAT, logged_at=time.time()
+        )
         for seq in range(1, api.PIPELINE_MAX):
             born = log.birth
             await self._book.follow_log()

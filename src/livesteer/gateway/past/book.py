@@ -1,4 +1,8 @@
-"""Every record and alarm that has been logged, and what has become of each. It needs no rank to be alive."""
+"""Every monitor that has been logged, and what has become of each. It needs no rank to be alive.
+
+The log's entries and outcomes say which are in force. The ranks' list adds only what the log can't know: that a monitor
+was stopped for its cost, and which monitors a checkpoint had, if the log was restored from an older backup.
+"""
 
 from __future__ import annotations
 
@@ -10,10 +14,11 @@ from itertools import pairwise
 from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.gateway.past.coverage import Cover, Coverage
 from livesteer.gateway.past.run_position import RunPosition
-from livesteer.model.entries import ALARM, BACKLOG_MAX, FORGET, GROUP, MONITOR_KINDS, RECORD, Command, Outcome
+from livesteer.model.entries import ALARM, FORGET, GROUP, RECORD, Command, Outcome
 from livesteer.model.monitors import Monitor, Monitors
 from livesteer.past import spans
 from livesteer.wire import codec
@@ -37,18 +42,17 @@ class Placed(Struct):
         if not 0 < self.ended_by <= index:
             self.ended_by, self.ended_step = index, step
 
-    def as_monitor(self) -> Monitor:
-        return Monitor(self.index, self.command, self.step, ended_step=self.ended_step)
-
 
 class Book:
+    """It is as of the last `follow_log`."""
+
     def __init__(self, log: CommandLog, run_position: RunPosition, coverage: Coverage) -> None:
         self.commands: dict[int, Command] = {}
         self.by_name: dict[str, list[Placed]] = {}  # all that have had each name, the oldest first
         self.firings: dict[int, list[int]] = {}  # for an alarm's index, the entries which say that it has fired
         self._log, self._run_position, self._coverage = log, run_position, coverage
         self._repeated = 0  # The entries up to this one may have been applied only by an earlier attempt.
-        self._placed = 0  # how many of `log.with_orders` have had their outcomes read
+        self._placed = 0  # how many of `log.with_monitors` have had their outcomes read
         self._read = 0
         self._forks: tuple[object, ...] = ()
         self._lock = asyncio.Lock()
@@ -59,7 +63,7 @@ class Book:
         return [it for it in standing if it and it.command.name == kind]
 
     def has_ended(self, placed: Placed, seen: int = 0) -> bool:
-        """An attempt that repeats the log has the order in force until it comes to the entry that ended it."""
+        """An attempt that repeats the log has the monitor in force until it comes to the entry that ended it."""
         return placed.ended_step is not None and self.counts(placed.ended_by, placed.ended_step, seen)
 
     def counts(self, index: int, step: int, seen: int = 0) -> bool:
@@ -68,17 +72,28 @@ class Book:
             return True
         return self._coverage.of(self._coverage.run, Seen(0, step, index)) is Cover.WHOLE
 
-    async def brought_up_to_date(self, noted: Monitors, seen: int) -> Monitors:
-        """The store's copy of the ranks' list lacks the last commands if the gateways died with the run."""
-        log, orders = self._log, noted.copy()
-        known = max([0, log.saved - BACKLOG_MAX, *[it.index for it in (*noted.live.values(), *noted.ended.values())]])
-        entries = await _fetch(log.entries, list(range(known + 1, log.saved + 1)))
-        commands = {it.index: codec.decode_command(it.body) for it in entries}
-        indices = [index for index, it in commands.items() if not it.key and it.name in MONITOR_KINDS]
-        for it in await _fetch(log.outcomes, indices):
-            if it.status == "applied" and self.counts(it.index, it.step, seen):
-                orders.apply(it.index, commands[it.index], it.step)
-        return orders
+    def listed(self, seen: int) -> tuple[list[Monitor], list[Monitor]]:
+        """Those that are in force and those that have ended, each oldest first. `seen` is as for `in_force`."""
+        noted = self._run_position.monitors
+        of_ranks = {it.index: it for it in (*noted.live.values(), *noted.ended.values())}
+        live, ended = [], []
+        for it in sorted([it for named in self.by_name.values() for it in named], key=lambda it: it.index):
+            monitor = of_ranks.get(it.index, logged := Monitor(it.index, it.command, it.step))
+            if self.has_ended(it, seen):
+                ended.append(replace(logged, ended_step=it.ended_step, stopped_step=monitor.stopped_step))
+            elif self.counts(it.index, it.step, seen):
+                live.append(replace(monitor, ended_step=None))
+        return live, ended
+
+    def expected(self) -> list[Monitor]:
+        """Those that will be in force once the ranks have come to the end of the log."""
+        live = Monitors({it.name: it for it in self.listed(self._log.head)[0]})
+        undecided = [(it, self.commands[it]) for it in self._log.with_monitors[self._placed : self._read]]
+        return list(live.then([it for it in undecided if it[1].name != GROUP]).live.values())
+
+    def kept_views(self, name: str) -> list[Placed]:
+        """The records and alarms that have had this name, the oldest first."""
+        return [it for it in self.by_name.get(name, ()) if it.command.name in (RECORD, ALARM)]
 
     async def learn_of(self, index: int) -> None:
         """The ranks may have had an entry by another gateway."""
@@ -89,14 +104,14 @@ class Book:
     async def follow_log(self) -> None:
         log = self._log
         async with self._lock:
-            unread = log.with_orders[self._read :]
+            unread = log.with_monitors[self._read :]
             self.commands |= {it.index: codec.decode_command(it.body) for it in await _fetch(log.entries, unread)}
             for index in [it for it in unread if self.commands[it].name == GROUP]:
                 self.firings.setdefault(self.commands[index].args["order"], []).append(index)
             self._read += len(unread)
             forks = log.attempt, *log.skipped, *log.revised  # Each may have changed an outcome.
             placed = self._placed if forks == self._forks else 0
-            saved = [it for it in log.with_orders[placed : self._read] if it <= log.saved]
+            saved = [it for it in log.with_monitors[placed : self._read] if it <= log.saved]
             outcomes = await _fetch(log.outcomes, saved)
             if not placed:
                 self.by_name, self._repeated = {}, log.saved * (log.attempt > 1)
@@ -126,16 +141,16 @@ class Book:
 
     def _take_unlogged(self) -> None:
         """A log from an old backup lacks monitors that the checkpoint has."""
-        listed = self._run_position.orders if self._log.last_lost else None
+        listed = self._run_position.monitors if self._log.last_lost else None
         for it in (*listed.live.values(), *listed.ended.values()) if listed else ():
-            if it.kind in (RECORD, ALARM) and it.index <= self._log.last_lost:
+            if it.index <= self._log.last_lost:
                 self.commands[it.index] = it.command
                 self._add(Placed(it.index, it.command, it.step))
 
     def _end_unlisted(self) -> None:
-        """It also lacks the ends of some. The ranks alone know which of the checkpoint's orders are in force."""
+        """It also lacks the ends of some. The ranks alone know which of the checkpoint's monitors are in force."""
         log = self._log
-        if not (log.last_lost and (listed := self._run_position.orders).revision):
+        if not (log.last_lost and (listed := self._run_position.monitors).revision):
             return
         live = {it.index for it in listed.live.values()}
         ends = {it.index: it.ended_step for it in listed.ended.values()}

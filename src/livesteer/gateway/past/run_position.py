@@ -26,7 +26,7 @@ from livesteer.wire.past import Note, Parcel, Version
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
-_REACHED, _ORDERS, _OBJECTS = "reached", "orders", "objects"
+_REACHED, _MONITORS, _OBJECTS = "reached", "orders", "objects"
 _ON_THE_WAY_S = 2.0  # A step's answers may take so long to follow the news of it, since short steps share a message.
 _NOTE_S = 5.0
 
@@ -64,27 +64,27 @@ class RunPosition:
     def lineage_of(self, attempt: int, seen_from: int) -> Lineage:
         """With the skips that the attempt `seen_from` has. The ranks know of attempts that an older backup lacks."""
         ends = [it for it in self._log.ends if it[0] < seen_from]
-        return lineage_of((*self.orders.origins, *self._log.origins), attempt, ends)
+        return lineage_of((*self.monitors.origins, *self._log.origins), attempt, ends)
 
     @property
-    def orders(self) -> Monitors:
+    def monitors(self) -> Monitors:
         """The ranks' own list. Its `revision` is 0 if none is known."""
         if self._has_stepped and self._run_state.attempt >= self.attempt:
             return self._run_state.orders
-        return self._monitors if self._loaded.get(_ORDERS, (0, 0))[0] == self.attempt else Monitors()
+        return self._monitors if self._loaded.get(_MONITORS, (0, 0))[0] == self.attempt else Monitors()
 
     async def owed_until(self, index: int) -> int:
-        """The step at which that order was forgotten, or else the first that the run has not reached."""
+        """The step at which that monitor was forgotten, or else the first that the run has not reached."""
         if not self._run_state.is_current:
             await self.load()
-        ends = [it.ended_step for it in self.orders.ended.values() if it.index == index and it.ended_step is not None]
+        ends = [it.ended_step for it in self.monitors.ended.values() if it.index == index and it.ended_step is not None]
         reached = max([it.step for it in (self._reach, self._now(False)) if it.attempt == self.attempt], default=-1)
         return min(ends, default=min(reached, self.lineage[-1][1]) + 1)
 
     def stopped(self, index: int) -> Monitor | None:
-        """That order, if the ranks have found it too expensive."""
-        orders = self.orders
-        listed = *orders.live.values(), *orders.ended.values()
+        """That monitor, if the ranks have found it too expensive."""
+        monitors = self.monitors
+        listed = *monitors.live.values(), *monitors.ended.values()
         return next((it for it in listed if it.stopped_step is not None and it.index == index), None)
 
     @property
@@ -117,13 +117,13 @@ class RunPosition:
 
         def work(store: Store) -> list[Note | None]:
             held = store.holdings().notes
-            return [store.note(it) for it in (_REACHED, _ORDERS, _OBJECTS) if held.get(it) != self._loaded.get(it)]
+            return [store.note(it) for it in (_REACHED, _MONITORS, _OBJECTS) if held.get(it) != self._loaded.get(it)]
 
         for note in filter(None, await self._copies.read(work)):
             self._loaded[note.name] = note.version
             if note.name == _REACHED:
                 self._reach = codec.decoder(Reach).decode(note.data)
-            elif note.name == _ORDERS:
+            elif note.name == _MONITORS:
                 self._monitors = codec.decoder(Monitors).decode(note.data)
             else:
                 self.objects = codec.decoder(list[ObjectSpec]).decode(note.data)
@@ -136,11 +136,15 @@ class RunPosition:
         self._sightings.append((now, reach))
         while len(self._sightings) > 1 and self._sightings[1][0] < now - _ON_THE_WAY_S:
             self._sightings.popleft()
-        version, specs, orders = (reach.attempt, 2 * reach.step + reach.has_stopped), run_state.specs, run_state.orders
-        is_due = now > self._noted_at + _NOTE_S and any(it.kind != DEFINE for it in orders.live.values())
+        version, specs, monitors = (
+            (reach.attempt, 2 * reach.step + reach.has_stopped),
+            run_state.specs,
+            run_state.orders,
+        )
+        is_due = now > self._noted_at + _NOTE_S and any(it.kind != DEFINE for it in monitors.live.values())
         notes = []
-        if held.get(_ORDERS, (0, 0)) < (reach.attempt, orders.revision):
-            notes.append(Note(_ORDERS, (reach.attempt, orders.revision), codec.encode(orders)))
+        if held.get(_MONITORS, (0, 0)) < (reach.attempt, monitors.revision):
+            notes.append(Note(_MONITORS, (reach.attempt, monitors.revision), codec.encode(monitors)))
         if notes or is_due or at_once:
             self._noted_at = now
             notes.append(Note(_REACHED, version, codec.encode(reach)))
@@ -154,7 +158,7 @@ class RunPosition:
         return self._run_state.published and self._run_state.step >= 0
 
     def _now(self, is_heard: bool) -> Reach:
-        """Orders take a paused step only once the run goes on."""
+        """Monitors take a paused step only once the run goes on."""
         run_state, vitals = self._run_state, self._run_state.vitals
         if not self._has_stepped:
             return Reach()

@@ -9,8 +9,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
-
 from livesteer.gateway.past.alarms import Alarms
 from livesteer.gateway.past.book import Book, Placed
 from livesteer.gateway.past.collector import RETURN_S, Collector
@@ -23,7 +21,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import ALARM, BACKLOG_MAX, RECORD
 from livesteer.model.errors import BadRequest, Unavailable
-from livesteer.model.monitors import NOUNS, Monitor, Monitors
+from livesteer.model.monitors import NOUNS, Monitor
 from livesteer.model.params import offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.past import series
@@ -174,31 +172,24 @@ class Past:
         found.earlier = earlier
         return found
 
-    async def listed(self, seen: int = 0) -> Monitors:
-        """The ranks' list or, with no ranks, the store's and what the log has confirmed since."""
-        if self._run_state.published:
-            return self.run_position.orders
-        await self._book.follow_log()
-        return await self._book.brought_up_to_date(self.run_position.orders, seen)
-
-    async def orders(self, seen: int) -> tuple[list[Monitor], list[Monitor]]:
-        """Those in force, and the records and alarms that have been forgotten. It needs no rank."""
+    async def read_book(self) -> Book:
+        """With all that the log has now."""
         await self._catch_up()
         await self._book.follow_log()
-        book, listed = self._book, await self.listed(seen)
-        logged = sorted([it for named in book.by_name.values() for it in named], key=lambda it: it.index)
-        live = list(listed.live.values())
-        if not self.run_position.orders.revision:  # The store has no list, so only the log's last orders are in that.
-            others = [it for it in live if it.kind not in (RECORD, ALARM)]
-            live = sorted([*others, *[it.as_monitor() for it in logged if not it.ended_by]], key=lambda it: it.index)
-        stops = {it.index: it.stopped_step for it in (*listed.live.values(), *listed.ended.values())}
-        ended = [it for it in logged if book.has_ended(it, seen)]
-        return live, [replace(it.as_monitor(), stopped_step=stops.get(it.index)) for it in ended]
+        return self._book
+
+    async def newest_named(self, name: str) -> Monitor | None:
+        """By the ranks' list or, with no ranks, by what this gateway has read of the log."""
+        if self._run_state.published:
+            return self.run_position.monitors.live.get(name) or self.run_position.monitors.ended.get(name)
+        await self._book.follow_log()
+        live, ended = self._book.listed(0)
+        return next((it for it in (*live, *ended[::-1]) if it.name == name), None)
 
     @property
     def _has_records(self) -> bool:
         """The book may be half a second behind the log, and a restored log may lack some."""
-        return bool(self._log.with_orders or self._book.by_name)
+        return bool(self._log.with_orders) or any(map(self._book.kept_views, self._book.by_name))
 
     @property
     def _knows_as_much_as_ranks(self) -> bool:
@@ -222,8 +213,9 @@ class Past:
 
     def _find(self, request: api.ReadSeries | api.ReadRecorded) -> tuple[Placed, list[int]]:
         """The one that is asked for, or else the newest of that name that had begun by then. With those before it."""
-        if not (named := self._book.by_name.get(request.name)):
-            raise BadRequest(f"there is no record named {brief(request.name)}; {offer('records', self._book.by_name)}")
+        if not (named := self._book.kept_views(request.name)):
+            names = list(filter(self._book.kept_views, self._book.by_name))
+            raise BadRequest(f"there is no record named {brief(request.name)}; {offer('records', names)}")
         indices = [it.index for it in named]
         if request.order is not None and request.order not in indices:
             raise BadRequest(f"the records named {request.name!r} are the monitors {indices[-8:]}, not {request.order}")

@@ -1,0 +1,300 @@
+"""Several users steer one run: nobody overwrites what they have not seen, or ends what is another's."""
+
+from __future__ import annotations
+
+import asyncio
+from contextlib import suppress
+from unittest.mock import patch
+
+import pytest
+
+import livesteer
+from livesteer import BadRequest, Conflict, SteeringError, Unauthorized
+from livesteer.front import tokens
+from livesteer.model.entries import Command
+from livesteer.model.monitors import Monitor, Monitors
+from tests.races.support import restart_ranks
+from tests.races.test_schedules import Timed, done
+from tests.simulator.toy import PATCHES
+
+PROBE = ("row", "probe", {"field": "level", "at": (0.5, 0.5)})
+FOREVER = [0, 1e6], [5, 6]
+
+
+def person(world, name, gateways=()):
+    return world.user(name, gateways, tokens.issue(world.folder, name, can_steer=True)).ready()
+
+
+def values(user, name="gate"):
+    return user.call(lambda run: run[name].values())
+
+
+def active(user):
+    return [(it.kind, it.name, it.user) for it in user.call(lambda run: run.active())]
+
+
+def history(user, /, *paging, **filters):
+    return [it.index for it in user.call(lambda run: run.history(*paging, **filters))]
+
+
+def conflict(user, send) -> list[int]:
+    with pytest.raises(Conflict) as raised:
+        user.call(send)
+    return [it.index for it in raised.value.entries]
+
+
+def opening(value, **options):
+    return lambda run: run["gate"].set(opening=value, **options)
+
+
+def level(first, end, **options):
+    return lambda run: run["row"].add("level", 0, region=(first, 0, end, 1), **options)
+
+
+async def with_patience(attempt):
+    """A command in doubt is settled, as the manual tells a script to do."""
+    try:
+        return await attempt
+    except SteeringError as error:
+        while error.ticket:
+            try:
+                await error.ticket.settle(5)
+                return error.ticket
+            except SteeringError as again:
+                error = again
+        raise error from None
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_forty_clients_that_read_change_and_retry_lose_no_update(boot, seed):
+    world = boot(seed, gateways=3, toy=Timed)
+    users, conflicts = [person(world, f"user{number}") for number in range(40)], []
+
+    async def add_twice(run):
+        added = 0
+        while added < 2:
+            with suppress(livesteer.Unavailable, livesteer.Overloaded):
+                seen = await run["gate"].values()
+                try:
+                    await with_patience(run["gate"].set(opening=seen.value["opening"] + 1, based_on=seen, timeout=1))
+                    added += 1
+                except Conflict as error:
+                    assert error.entries and all(it.index > seen.index for it in error.entries)
+                    conflicts.append(error)
+
+    tasks = [user.process.create_task(add_twice(user.run)) for user in users]
+    for number in range(3):
+        world.run(world.random.uniform(0.3, 0.9))
+        assert not all(it.done() for it in tasks)
+        world.kill(f"gateway{number}", quietly=number == 1)
+        world.run(world.random.uniform(0.3, 0.9))
+        world.start(f"gateway{number}")
+    world.until(lambda: all(it.done() for it in tasks), "some have not added their share", 120)
+    assert [it.result() for it in tasks] == [None] * 40 and len(conflicts) > 100
+    world.run(1)
+    logged = users[0].call(lambda run: run.history(0, 1000))
+    assert [it.command.args["opening"] for it in logged] == list(range(1, 81))
+    assert values(users[0]).value["opening"] == 80
+
+
+def test_writes_to_separate_places_never_conflict(boot):
+    world = boot(gateways=3)
+    users = [person(world, f"user{number}") for number in range(36)]
+
+    async def write(run, place):
+        """All are based on the empty log. The strips touch, at edges that are not round."""
+        first, end = place * PATCHES / 36, (place + 1) * PATCHES / 36
+        for low, high in ((0, 0.3), (0.3, 1)):
+            await with_patience(run["row"].add("level", 0, region=(first, low, end, high), based_on=0, timeout=30))
+
+    tasks = [user.process.create_task(write(user.run, place)) for place, user in enumerate(users)]
+    world.run(0.01)
+    world.kill("gateway1")
+    world.until(lambda: all(it.done() for it in tasks), "some are not acked", 60)
+    assert [it.result() for it in tasks] == [None] * 36
+    assert len(conflict(users[0], level(0, PATCHES, based_on=0))) == 16
+
+
+def test_a_conflict_is_final_and_the_next_query_shows_its_cause(boot):
+    world = boot(gateways=3, toy=Timed, step_s=0.5)
+    ann, bob = person(world, "ann", (0,)), person(world, "bob", (1,))
+    seen = values(ann)
+    bob.call(opening(7, note="=for the barge"))
+
+    async def three(run):
+        sent = opening(1, based_on=seen)(run), run["pump"].set(rate=2, based_on=seen), run["gate"].values()
+        refused, acked = await asyncio.gather(*sent[:2], return_exceptions=True)
+        return refused, acked.index, await sent[2]
+
+    refused, index, shown = ann.call(three)
+    (cause,) = refused.entries
+    assert (cause.index, cause.command.user, cause.command.note) == (1, "bob", "=for the barge")
+    assert (index, shown.value["opening"], history(ann)) == (2, 7, [1, 2])
+    assert ann.call(opening(8, based_on=shown)).index == 3
+    assert conflict(ann, opening(9, based_on=shown)) == [3]  # One's own write counts.
+
+
+def test_what_counts_as_a_write(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    assert done(bob, lambda run: run["gate"].widen(-1)).status == "rejected"
+    assert conflict(ann, opening(1, based_on=0)) == [1]
+    done(bob, lambda run: run.schedule("pump", "set", {"rate": 3}, at_step=world.job.step + 10))
+    assert conflict(
+        ann, lambda run: run.command_all([("gate", "set", {"opening": 1}), ("pump", "set", {"rate": 1})], based_on=1)
+    ) == [2]
+    seen = values(ann, "pump")
+    done(bob, lambda run: run.record("gauge", *PROBE))
+    world.run(1)
+    assert values(ann, "pump").value["rate"] == 3
+    assert done(ann, lambda run: run["pump"].set(rate=4, based_on=seen)).index == 4  # It doesn't count again.
+    then = [("gate", "set", {"opening": 2})]
+    done(bob, lambda run: run.alarm("high", *PROBE, above=-1, then=then, based_on=0, note="shut it"))
+    world.run(1)
+    assert conflict(ann, opening(1, based_on=4)) == [6]
+    assert [it.command.note for it in ann.call(lambda run: run.history(4))] == ["shut it"] * 2
+
+
+def test_the_history_is_filtered_and_paged(boot, monkeypatch):
+    monkeypatch.setattr("livesteer.client.aio._PAGE_ENTRIES", 2)
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    for place in range(6):
+        done((ann, bob)[place % 2], level(place, place + 1))
+    done(ann, opening(1))
+    done(bob, lambda run: run["gate"].widen(1))
+    done(bob, lambda run: run["row"].stir(1))
+    done(ann, lambda run: run.record("gauge", *PROBE))
+    done(ann, lambda run: run.schedule("gate", "set", {"opening": 3}, at_step=10**6))
+    assert history(ann, user="bob") == [2, 4, 6, 8, 9]
+    assert (history(ann, 2, 3, user="bob"), history(ann, None, 3, user="bob")) == ([4, 6, 8], [6, 8, 9])
+    assert history(ann, region=(1, 0, 3, 1)) == history(ann, region=(1, 0, 3, 1), object="row") == [2, 3, 9]
+    assert history(ann, field="level", user="ann") == [1, 3, 5]
+    assert history(ann, field="opening") == [7, 8, 11, 11]
+    assert history(ann, object="row", user="ann") == [1, 3, 5, 10]
+    assert history(ann, field="opening", region=(0, 0, 9, 9)) == history(ann, user="nobody") == []
+    assert history(ann, None, 5) == [7, 8, 9, 10, 11, 11]
+
+
+@pytest.mark.parametrize(
+    ("send", "words"),
+    [
+        (opening(1, based_on=5), "the log has only 0"),
+        (opening(1, based_on=-1), "a reply, a gather or its index"),
+        (opening(1, based_on=True), "a reply, a gather or its index"),
+        (opening(1, based_on="0"), "a reply, a gather or its index"),
+        (opening(1, note="é" * 4097), "4096 characters"),
+        (opening(1, note=5), "a note is text"),
+        (opening(1, note="\ud800"), "not valid text"),
+        (opening(1, override="yes"), "True or False"),
+        (lambda run: run.history(region="town"), "give the object"),
+        (lambda run: run.history(region="town", object="row"), "no region 'town'"),
+        (lambda run: run.history(region=(1, 2, 3)), "box"),
+        (lambda run: run.history(user=5), "must be a name"),
+    ],
+)
+def test_bad_input_gets_a_clear_error_and_logs_nothing(boot, send, words):
+    ann = person(boot(toy=Timed), "ann")
+    with pytest.raises(BadRequest, match=words):
+        ann.call(send)
+    assert ann.call(opening(1, note="é" * 4096)).index == 1
+
+
+def test_a_reply_of_another_run_is_refused(boot):
+    ann = person(boot(toy=Timed), "ann")
+    seen = values(ann)
+    assert seen.run_id == "sim"
+    seen.run_id = "other"
+    with pytest.raises(BadRequest, match="is of run other"):
+        ann.call(opening(1, based_on=seen))
+
+
+def test_only_its_user_or_the_owner_may_end_an_item(boot):
+    world = boot(gateways=3, toy=Timed)
+    ann, bob, owner = person(world, "ann", (0,)), person(world, "bob", (1,)), person(world, "owner", (2,))
+    for ender in (ann, owner):
+        done(ann, lambda run: run["row"].define("twice", "2 * level"))
+        done(ann, lambda run: run.record("gauge", *PROBE))
+        done(ann, lambda run: run.alarm("high", *PROBE, above=-1))
+        follow = done(ann, lambda run: run.follow("gate", "opening", *FOREVER)).index
+        schedule = ann.call(lambda run: run.schedule("pump", "set", {"rate": 1}, at_step=10**6)).index
+        kinds = [("define", "twice"), ("record", "gauge"), ("alarm", "high"), ("follow", "opening"), ("schedule", "")]
+        assert active(bob) == [(*it, "ann") for it in kinds]
+        ends = [lambda run, it=it: run.cancel(it) for it in (schedule, follow)]
+        for end in ends + [lambda run, it=it: run.forget(it) for it in ("twice", "gauge", "high")]:
+            with pytest.raises(Unauthorized, match="belongs to ann"):
+                bob.call(end)
+            assert done(ender, end).status == "applied"
+        assert active(bob) == []
+    assert history(bob, user="bob") == []
+
+
+def test_the_ranks_reject_a_forget_whose_name_has_changed_hands(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(ann, lambda run: run.record("gauge", *PROBE))
+    stale = Monitors({"gauge": Monitor(0, Command("", "record", {"name": "gauge"}, "bob"))})
+    with patch.object(world.roles["gateway0"].run_state, "expected_monitors", lambda: stale):
+        outcome = done(bob, lambda run: run.forget("gauge"))
+    assert outcome.status == "rejected" and "belongs to ann" in outcome.error
+    assert active(bob) == [("record", "gauge", "ann")]
+
+
+def test_a_forcing_is_ended_only_by_its_user_or_on_purpose(boot):
+    world = boot(gateways=3, toy=Timed)
+    ann, owner = person(world, "ann", (0,)), person(world, "owner", (1,))
+    index, sets = ann.call(lambda run: run.follow("gate", "opening", *FOREVER)).index, [("gate", "set", {"opening": 1})]
+    for send in (
+        opening(1),
+        lambda run: run.follow("gate", "opening", *FOREVER),
+        lambda run: run.command_all(sets),
+        lambda run: run.schedule(sets, at_step=10**6),
+        lambda run: run.alarm("high", *PROBE, above=1e99, then=sets),
+    ):
+        assert conflict(owner, send) == [index]
+    assert done(owner, lambda run: run["pump"].set(rate=1)).status == "applied"
+    group = [*sets, ("gate", "widen", {"by": -1})]
+    assert done(owner, lambda run: run.command_all(group, override=True)).status == "rejected"
+    assert (active(owner), conflict(owner, opening(1))) == ([("follow", "opening", "ann")], [index])
+    done(owner, opening(1, override=True))
+    world.run(0.3)
+    assert (active(ann), values(ann).value["opening"]) == ([], 1)
+    done(ann, lambda run: run.follow("gate", "opening", *FOREVER))
+    done(ann, opening(2))
+    assert done(owner, opening(3)).status == "applied"
+
+
+def test_a_forcing_ends_with_its_series_or_by_an_action_that_was_accepted(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(bob, lambda run: run.schedule("gate", "set", {"opening": 9}, at_step=world.job.step + 30))
+    done(ann, lambda run: run.follow("gate", "opening", *FOREVER))
+    done(ann, lambda run: run.follow("pump", "rate", [0, world.job.step / 10 + 2], [1, 2]))
+    assert active(bob) == [("schedule", "", "bob"), ("follow", "opening", "ann"), ("follow", "rate", "ann")]
+    world.run(2.5)
+    assert (active(bob), values(bob).value["opening"]) == ([], 9)
+    assert done(bob, lambda run: run.command_all([("gate", "set", {"opening": 1}), ("pump", "set", {"rate": 1})]))
+
+
+def test_owners_conflicts_and_notes_outlive_a_resume_and_all_gateways(boot, monkeypatch):
+    monkeypatch.setattr("livesteer.log.state.SNAPSHOT_EVERY_BYTES", 1)
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    world.until(lambda: world.job.checkpoints, "there is no checkpoint")
+    checkpoint = world.job.checkpoints[-1]
+    world.run(0.2)  # The toy has no patches until it has taken a step.
+    done(ann, level(0, 2, note="a wall"))
+    done(ann, lambda run: run.follow("gate", "opening", *FOREVER))
+    done(ann, lambda run: run.record("gauge", *PROBE))
+    ended = done(ann, opening(1))
+    assert active(bob) == [("record", "gauge", "ann")]
+    world.kill("gateway0")
+    world.start("gateway0")
+    restart_ranks(world, checkpoint)
+    world.until(lambda: world.is_whole() and world.job.step > ended.step + 5, "the run has not caught up")
+    bob.call(lambda run: run.status())
+    assert conflict(bob, level(1, 3, based_on=0)) == [1]
+    assert [it.command.note for it in bob.call(lambda run: run.history(field="level"))] == ["a wall"]
+    assert active(bob) == [("record", "gauge", "ann")]
+    with pytest.raises(Unauthorized):
+        bob.call(lambda run: run.forget("gauge"))
