@@ -7,8 +7,7 @@ go stale, and no array that the solver has dropped is kept alive.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from time import monotonic
 from types import FunctionType
@@ -176,14 +175,13 @@ class Bindings:
         self.answers.clear()
         self.writable.clear()
 
-    @contextmanager
-    def solver_runs(self) -> Iterator[None]:
-        """Around a handler, a reaction or a hook, any of which may move the solver to other arrays."""
+    def run_solver(self, function: Callable[..., Any], /, *given: Any, **named: Any) -> Any:
+        """For a handler, a reaction or a hook, any of which may move the solver to other arrays."""
         holding, self.holding = self.holding, 0
         self.forget()
         began_s = monotonic()
         try:
-            yield
+            return function(*given, **named)
         finally:
             self.holding = holding
             self.solver_s += monotonic() - began_s
@@ -193,9 +191,8 @@ class Bindings:
         self.end_bounds()  # Bounds end even on a rank that the command has passed by.
         self.doubts = []
         try:
-            with self.solver_runs():
-                reaction()
-                return next(filter(None, [it() for it in self.doubts]), "")
+            self.run_solver(reaction)
+            return next(filter(None, [self.run_solver(it) for it in self.doubts]), "")
         finally:
             self.doubts = None
 

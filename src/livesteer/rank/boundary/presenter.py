@@ -112,8 +112,7 @@ class Presenter:
         """Call it inside a timed call, before any object is used."""
         if self.on_access and not self.is_updated:
             self.is_updated = True
-            with self._bindings.solver_runs():
-                self.on_access()
+            self._bindings.run_solver(self.on_access)
 
     def show(self, step: int, time: float, commanded: bool, settled: bool) -> None:
         """Answer, keep a frame and tell the agent. The time since `Sensor.begin` goes to whatever has caused it."""

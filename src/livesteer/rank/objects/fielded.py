@@ -223,12 +223,11 @@ class Fielded(Steerable):
             if not (bindings.holding or bindings.handling):  # It is the solver's own edit, so nothing is held.
                 self.on_edit(field, rows)
                 return
-            with bindings.solver_runs():
-                handling, bindings.handling = bindings.handling, False
-                try:
-                    self.on_edit(field, rows)
-                finally:
-                    bindings.handling = handling
+            handling, bindings.handling = bindings.handling, False
+            try:
+                bindings.run_solver(self.on_edit, field, rows)
+            finally:
+                bindings.handling = handling
 
     def edit(self, field: str, rows: Any = None, *, announced: bool = False) -> Any:
         """The field's array, made safe to write to. `rows` promises that no others will change.

@@ -189,8 +189,7 @@ class Steerable:
 
         def running(target: Steerable, /, **arguments: Any) -> Any:
             try:
-                with self._publisher.bindings.solver_runs():
-                    return handling(target, **arguments)
+                return self._publisher.bindings.run_solver(handling, target, **arguments)
             except ValueError as error:
                 if "read-only" not in str(error):  # NumPy has no class for this error, and only its text is at stake.
                     raise
