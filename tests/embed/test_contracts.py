@@ -88,17 +88,19 @@ def test_no_write_to_a_binders_copy_is_called_applied(start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("mistake", MISTAKES)
-def test_an_unchecked_mistake_in_c_ends_the_program_with_its_cause(unchecked, mistake):
+def test_an_unchecked_mistake_in_c_ends_the_program_with_its_cause(unchecked, mistake, monkeypatch):
+    monkeypatch.setenv("LIVESTEER_CHECK", "1")
     done = subprocess.run([unchecked, mistake], capture_output=True, text=True)
     assert (done.returncode, done.stdout) == (1, "") and MISTAKES[mistake] in done.stderr
 
 
 def test_with_no_mistake_it_goes_on(unchecked):
-    assert run(unchecked, "none", cwd=unchecked.parent) == "went on\n"
+    assert run(unchecked, "none", cwd=unchecked.parent, LIVESTEER_CHECK="1") == "went on\n"
 
 
 @pytest.mark.parametrize("flag", ["-O2", "-fno-automatic"])
-def test_a_mistake_in_fortran_has_its_words(tmp_path, flag):
+def test_a_mistake_in_fortran_has_its_words(tmp_path, flag, monkeypatch):
+    monkeypatch.setenv("LIVESTEER_CHECK", "1")
     done = subprocess.run([build_fortran(tmp_path, "mistake", flag)], capture_output=True, text=True)
     assert done.returncode == 1 and "went on" not in done.stdout
     assert "there is no mesh" in done.stdout and "there is no mesh" in done.stderr

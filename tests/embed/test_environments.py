@@ -30,6 +30,12 @@ int main(int count, char **words) {
 VIEW = "from livesteer import View\nprint(end='own ', flush=True)\nclass Own(View): pass"
 
 
+@pytest.fixture(autouse=True)
+def checked(monkeypatch):
+    """Otherwise a run that nobody steers starts no Python."""
+    monkeypatch.setenv("LIVESTEER_CHECK", "1")
+
+
 @pytest.fixture
 def build(tmp_path):
     def build():

@@ -3,15 +3,16 @@
 from __future__ import annotations
 
 import ctypes
+from collections import deque
 from collections.abc import Callable
 from ctypes import c_double, c_float, c_int32, c_int64, c_size_t, c_void_p
 from functools import partial
 from numbers import Integral, Real
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from livesteer.embed import declarations
+from livesteer.embed import declarations, unsteered
 from livesteer.embed.arrays import ROW, Arrays
 from livesteer.embed.comm import CompiledComm, Reduce
 from livesteer.embed.memory import Allocations, array_at, dtype_of, present
@@ -39,7 +40,12 @@ _Object = TypeVar("_Object", bound=Steerable)
 
 
 class CallbackError(SteeringError):
-    """The solver's handler, check or reaction returned a failure."""
+    """One of the solver's callbacks returned a failure."""
+
+
+class _Call(NamedTuple):
+    arguments: dict[str, Any]
+    declared: dict[str, Param]
 
 
 class Bridge:
@@ -50,12 +56,12 @@ class Bridge:
         self._ask = ask
         self._call_back, self._message = ctypes.CFUNCTYPE(c_int64, c_void_p, c_void_p)(call_back), message
         self._steering: Steering | None = None
-        self._is_open = False
         self._objects: dict[str, Steerable] = {}
         self._arrays: dict[str, Arrays] = {}
         self._effects: frozenset[str] = frozenset()
-        self._arguments: dict[str, Any] | None = None  # of the command whose callback is running
-        self._declared: dict[str, Param] = {}  # those arguments' declarations
+        self._requests: dict[tuple[str, str], tuple[deque[dict[str, Any]], dict[str, Param]]] = {}  # by object and name
+        self._running: _Call | None = None  # whose handler or check is running
+        self._call: _Call | None = None  # what LIVESTEER_ARGUMENTS reads: that, or the request that was last taken
         self._allocations = Allocations()
         self._checkpoint = b""
 
@@ -64,32 +70,53 @@ class Bridge:
         code = MISUSE if isinstance(error, UsageError | TypeError | ValueError) else FAILED
         return code, text.replace("\0", " ").encode(errors="replace").decode()
 
-    def attach(self, comm: int, resume: bytes | None, options: str | None, data_bytes: int = 0, post: int = 0) -> None:
-        if self._is_open:
-            raise UsageError("this process is attached already; close that run first")
-        ranks = CompiledComm(comm, self._reduce, data_bytes, post) if comm else None
+    def attach(
+        self, comm: int, least: float, resume: Any, is_unsteered: int, options: str | None, data_bytes: int, post: int
+    ) -> None:
+        """The shim has run the first collective, which gave `least`. `is_unsteered` is said of the checkpoint."""
+        ranks = CompiledComm(comm, least, self._reduce, data_bytes, post) if comm else None
+        resume = unsteered.as_checkpoint(resume) if is_unsteered else resume
         self._steering = attach(ranks, resume=resume, **declarations.keywords(options))
         self._steering.charge_binding(lambda: self._spent_s.value)
-        self._is_open, self._objects, self._arrays, self._effects = True, {}, {}, frozenset()
+        self._objects, self._arrays, self._requests, self._effects = {}, {}, {}, frozenset()
+
+    def restore(self, owner: str, saved: bytes) -> None:
+        """Take one object's values from a run that nobody steers."""
+        self._objects.pop(owner, None)
+        self._objects |= unsteered.restore(saved)[1]
 
     def close(self) -> bool:
-        self._is_open = False
         self._effects = effects = self._run.close()
         return bool(effects)
 
-    def checkpoint(self, data: int, count: int, together: int = 0) -> None:
+    def checkpoint(self, data: int, count: int, together: int) -> None:
         self._checkpoint = self._run.checkpoint(together=bool(together))
-        c_void_p.from_address(present(data, "bytes")).value = ctypes.cast(self._checkpoint, c_void_p).value  # type: ignore[arg-type]
-        c_size_t.from_address(present(count, "count")).value = len(self._checkpoint)
+        c_void_p.from_address(data).value = ctypes.cast(self._checkpoint, c_void_p).value  # type: ignore[arg-type]
+        c_size_t.from_address(count).value = len(self._checkpoint)
 
     def progress(self, step: int, index: int) -> None:
         for address, name in ((step, "step"), (index, "index")):
             if address:
                 c_int64.from_address(address).value = getattr(self._run, name)
 
-    def agree(self, value: float | None) -> float:
-        if value is None:
-            raise UsageError("value is a null pointer")
+    def end_step(self, step: int, time: float, last: int, proposal: int, address: int, count: int) -> bool:
+        """True if it has effects. `proposal` is the shim's callback that has the solver fill in its values."""
+        values = array_at(address, float, (count if proposal else 0,), "values")
+
+        def propose() -> np.ndarray:
+            self._run_callback(proposal, 0)
+            return values
+
+        self._effects = NOTHING
+        least, self._effects = self._run.end_step(step, time, propose if proposal else None, last=bool(last))
+        if proposal:
+            values[...] = least
+        return bool(self._effects)
+
+    def on_access(self, update: int, data: int) -> None:
+        self._run.on_access(partial(self._run_callback, present(update, "update"), data))
+
+    def agree(self, value: float) -> float:
         return self._run.agree(value)
 
     def looking(self) -> bool:
@@ -268,14 +295,26 @@ class Bridge:
         given, declared = declarations.keywords(options), declarations.params(params)
         run = self._callback(present(handler, "handler"), data, declared)
         run.__name__, run.__doc__ = _named(name), given.pop("doc", "")
-        declarations.sign(run, declared)
         checked = self._callback(check, data, declared) if check else None
         self._find(owner, Steerable).command(run, check=checked, **given)
 
-    def react(self, effect: str, reaction: int, data: int, *old: int) -> None:
-        if old:
-            raise UsageError("livesteer_react no longer takes per_step; delete that argument, and compile again")
-        self._run.react(_named(effect), self._callback(present(reaction, "reaction"), data, {}))
+    def request(self, owner: str, name: str, params: str | None, options: str | None, check: int, data: int) -> None:
+        given, declared = declarations.keywords(options), declarations.params(params)
+        run = self._callback(check, data, declared)
+        run.__name__, run.__doc__ = _named(name), given.pop("doc", "")
+        self._requests[owner, name] = self._find(owner, Steerable).request(run, **given), declared
+
+    def next_request(self, owner: str, name: str) -> bool | float:
+        """True, or else how many calls of other requests are waiting."""
+        if (owner, name) not in self._requests:
+            known = offer("requests", map(".".join, self._requests))
+            raise UsageError(f"{owner!r} has no request {name!r}; {known}")
+        queue, declared = self._requests[owner, name]
+        self._call = _Call(queue.popleft(), declared) if queue else self._running
+        return self._call is not self._running or float(sum(len(it) for it, _ in self._requests.values()))
+
+    def react(self, effect: str, reaction: int, data: int) -> None:
+        self._run.react(_named(effect), partial(self._run_callback, present(reaction, "reaction"), data))
 
     def given(self, owner: str, name: str) -> bool:
         return self._value(owner, name, object, "") is not None
@@ -339,9 +378,7 @@ class Bridge:
         return self._arrays[name]
 
     def _value(self, owner: str, name: str, kind: Any, noun: str) -> Any:
-        values = self._find(owner, Parameters).values if owner else self._arguments
-        if values is None:
-            raise UsageError("a command's arguments can be read only inside its handler or check")
+        values = self._find(owner, Parameters).values if owner else self._present_call().arguments
         if name not in values:
             raise UsageError(f"{owner or 'the command'} has no parameter {name!r}; {offer('parameters', values)}")
         if not isinstance(values[name], kind):
@@ -349,22 +386,32 @@ class Bridge:
         return values[name]
 
     def _param(self, owner: str, name: str) -> Param:
-        return (self._find(owner, Parameters).spec.params if owner else self._declared)[name]
+        return (self._find(owner, Parameters).spec.params if owner else self._present_call().declared)[name]
+
+    def _present_call(self) -> _Call:
+        if not self._call:
+            raise UsageError("a command's arguments can be read only inside its handler or check, or once it is taken")
+        return self._call
 
     def _callback(self, function: int, data: int, declared: dict[str, Param]) -> Callable[..., int]:
-        def run(target: Steerable | None = None, /, **arguments: Any) -> int:
-            self._arguments = arguments if target else None
-            self._declared = declared
-            try:
-                result = int(self._call_back(function, data))
-            finally:
-                self._arguments = None
-            if result < 0:
-                why = ctypes.string_at(self._message).decode(errors="replace")
-                raise CallbackError(why or f"the callback returned {result}")
-            return result
+        """A handler or a check. With no function, it only counts one piece."""
 
+        def run(target: Steerable, /, **arguments: Any) -> int:
+            outer = self._call, self._running
+            self._call = self._running = _Call(arguments, declared)
+            try:
+                return self._run_callback(function, data) if function else 1
+            finally:
+                self._call, self._running = outer
+
+        declarations.sign(run, declared)
         return run
+
+    def _run_callback(self, function: int, data: int) -> int:
+        if (result := int(self._call_back(function, data))) < 0:
+            why = ctypes.string_at(self._message).decode(errors="replace")
+            raise CallbackError(why or f"the callback returned {result}")
+        return result
 
 
 def _named(name: str | None) -> str:

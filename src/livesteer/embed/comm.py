@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.model.errors import SteeringError, UsageError
+from livesteer.model.errors import SteeringError
 from livesteer.rank.collectives.comm import minimum_by_messages
 
 Reduce = Callable[[int, int, np.ndarray], int]  # the shim's: calls the function at an address, with data and values
@@ -32,11 +32,10 @@ class _Functions(Structure):
 
 
 class CompiledComm:
-    def __init__(self, address: int, reduce: Reduce, data_bytes: int = 0, post: int = 0) -> None:
+    def __init__(self, address: int, least: float, reduce: Reduce, data_bytes: int, post: int) -> None:
         """With `data_bytes`, each reduction or message that is started gets its own copy of the data."""
         self._functions = it = _Functions.from_buffer_copy(_Functions.from_address(address))
-        if not (0 <= it.rank < it.size and it.minimum and it.broadcast):
-            raise UsageError("a livesteer_comm needs a rank below its size, a minimum and a broadcast")
+        self._first: float | None = least  # the result of the first minimum, which the shim has already run
         self.rank, self.size, self._data, self._minimum = it.rank, it.size, it.data or 0, it.minimum
         self._reduce, self._data_bytes = reduce, data_bytes if it.data else 0
         self.independent = bool(self._data_bytes and post and it.finish_minimum)
@@ -46,7 +45,9 @@ class CompiledComm:
             self.start_minimum = self._start_minimum
 
     def minimum(self, values: np.ndarray) -> None:
-        if code := self._reduce(self._minimum, self._data, values):
+        if self._first is not None:
+            values[0], self._first = self._first, None
+        elif code := self._reduce(self._minimum, self._data, values):
             _check(code)
 
     def broadcast(self, data: bytes | None, root: int) -> bytes:

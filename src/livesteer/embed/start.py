@@ -4,15 +4,12 @@ from __future__ import annotations
 
 import os
 import signal
-import sys
-from contextlib import suppress
-from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from livesteer.embed.bridge import Bridge
 
-INTERFACE = 3  # as in shim.c; it goes up when a method of the bridge changes its arguments
+INTERFACE = 4  # as in shim.c; it goes up when a method of the bridge changes its arguments
 _BLAS_THREADS = "OPENBLAS_NUM_THREADS"
 
 
@@ -23,7 +20,6 @@ def start(interface: int, is_ours: bool, *shim: Any) -> Bridge:
         os.write(2, b"livesteer: the program was linked with another release of livesteer; build it again\n")
         os._exit(1)
     if is_ours:
-        _expose_libpython()
         # Importing `signal` takes Ctrl-C from the solver. A write to a dead agent or a full disk must not end it.
         if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
             signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -39,18 +35,3 @@ def start(interface: int, is_ours: bool, *shim: Any) -> Bridge:
         if is_unset:
             del os.environ[_BLAS_THREADS]
     return Bridge(*shim)
-
-
-def _expose_libpython() -> None:
-    """If the solver is a plugin that was opened with RTLD_LOCAL, no extension module can see Python's functions.
-
-    The cure is to open libpython again, globally. ctypes is itself such a module, so the importer has to do that.
-    """
-    with open("/proc/self/maps", "rb") as maps:
-        paths = {os.fsdecode(it.split(maxsplit=5)[-1].strip()) for it in maps if b"/libpython" in it}
-    flags = sys.getdlopenflags()
-    sys.setdlopenflags(os.RTLD_LAZY | os.RTLD_GLOBAL | os.RTLD_NOLOAD)
-    for path in paths:
-        with suppress(ImportError):  # It is no module.
-            ExtensionFileLoader("libpython", path).create_module(ModuleSpec("libpython", None, origin=path))
-    sys.setdlopenflags(flags)

@@ -12,6 +12,7 @@ module livesteer
   private
   public :: livesteer_error, livesteer_attach, livesteer_close, livesteer_checkpoint, livesteer_progress, &
             livesteer_agree, livesteer_looking, livesteer_apply, livesteer_caused, livesteer_publish, &
+            livesteer_end_step, livesteer_on_access, livesteer_request, livesteer_next_request, &
             livesteer_mesh, livesteer_rectilinear, &
             livesteer_set_layout, livesteer_set_bounds, livesteer_points, livesteer_set_rows, &
             livesteer_parameters, livesteer_view, livesteer_delete, livesteer_binder, livesteer_bind, livesteer_edit, &
@@ -36,6 +37,15 @@ module livesteer
     integer function livesteer_callback()
     end function
 
+    real(dp) function proposing_one()
+      import
+    end function
+
+    subroutine proposing_many(values)
+      import
+      real(dp), intent(out) :: values(:)
+    end subroutine
+
     integer(c_intptr_t) function taking_descriptor(array)
       import
       type(*), target, intent(in) :: array(..)
@@ -46,6 +56,12 @@ module livesteer
     procedure(livesteer_callback), pointer, nopass :: handler => null(), check => null()
   end type
 
+  type :: proposal
+    procedure(proposing_one), pointer, nopass :: one => null()
+    procedure(proposing_many), pointer, nopass :: many => null()
+    integer :: count = 0
+  end type
+
   ! How gfortran's description of an array begins, since version 8. `span` is the size of what holds each element.
   logical, parameter :: GFORTRAN = index(compiler_version(), "GCC") == 1
   type, bind(c) :: gfortran_descriptor
@@ -54,6 +70,11 @@ module livesteer
     integer(c_int32_t) :: version, rank_and_type
     integer(c_intptr_t) :: span
   end type
+
+  !> With no reduction, with a function that gives one value, or with a subroutine that fills many.
+  interface livesteer_end_step
+    module procedure end_step_alone, end_step_one, end_step_many
+  end interface
 
   interface livesteer_bind
     module procedure bind_float64, bind_float32, bind_int64, bind_int32
@@ -122,9 +143,7 @@ contains
     type(c_ptr) :: at
     integer(c_size_t) :: count
     take => c_checkpoint
-    if (present(together)) then
-      if (together) take => c_checkpoint_together
-    end if
+    if (is_set(together)) take => c_checkpoint_together
     if (failed(take(at, count), stat)) return
     call c_f_pointer(at, bytes, [count])
     allocate (state(count), source=bytes)
@@ -134,6 +153,58 @@ contains
     integer(int64), intent(out), optional :: step, index
     integer, intent(out), optional :: stat
     call check(c_progress(step, index), stat)
+  end subroutine
+
+  recursive subroutine end_step_alone(step, time, last, stat)
+    integer, intent(in) :: step
+    real(dp), intent(in) :: time
+    logical, intent(in), optional :: last
+    integer, intent(out), optional :: stat
+    call check(c_end_step(int(step, int64), time, is_set(last), c_null_funptr, c_null_ptr, c_null_ptr, 0_c_size_t), stat)
+  end subroutine
+
+  recursive subroutine end_step_one(step, time, propose, value, last, stat)
+    integer, intent(in) :: step
+    real(dp), intent(in) :: time
+    procedure(proposing_one) :: propose
+    real(dp), intent(out), target :: value
+    logical, intent(in), optional :: last
+    integer, intent(out), optional :: stat
+    type(proposal), target :: own
+    own%one => propose
+    own%count = 1
+    call check(c_end_step(int(step, int64), time, is_set(last), c_funloc(run_proposal), c_loc(own), c_loc(value), &
+                          1_c_size_t), stat)
+  end subroutine
+
+  recursive subroutine end_step_many(step, time, propose, values, last, stat)
+    integer, intent(in) :: step
+    real(dp), intent(in) :: time
+    procedure(proposing_many) :: propose
+    real(dp), intent(out), target, contiguous :: values(:)
+    logical, intent(in), optional :: last
+    integer, intent(out), optional :: stat
+    type(proposal), target :: own
+    own%many => propose
+    own%count = size(values)
+    call check(c_end_step(int(step, int64), time, is_set(last), c_funloc(run_proposal), c_loc(own), c_loc(values), &
+                          size(values, kind=c_size_t)), stat)
+  end subroutine
+
+  recursive integer(int64) function run_proposal(data, values) bind(c, name="livesteer_fortran_proposal")
+    type(c_ptr), value :: data
+    real(dp), intent(out) :: values(*)
+    type(proposal), pointer :: own
+    call c_f_pointer(data, own)
+    if (associated(own%one)) values(1) = own%one()
+    if (associated(own%many)) call own%many(values(:own%count))
+    run_proposal = 0
+  end function
+
+  recursive subroutine livesteer_on_access(update, stat)
+    procedure(livesteer_callback) :: update
+    integer, intent(out), optional :: stat
+    call check(c_on_access(c_funloc(run_handler), held(update)), stat)
   end subroutine
 
   recursive subroutine livesteer_agree(value, stat)
@@ -152,11 +223,8 @@ contains
     real(dp), intent(in) :: time
     integer, intent(out), optional :: stat
     logical, intent(in), optional :: last
-    logical :: is_last
-    is_last = .false.
-    if (present(last)) is_last = last
-    if (is_last) call check(c_apply_last(int(step, int64), time), stat)
-    if (.not. is_last) call check(c_apply(int(step, int64), time), stat)
+    if (is_set(last)) call check(c_apply_last(int(step, int64), time), stat)
+    if (.not. is_set(last)) call check(c_apply(int(step, int64), time), stat)
   end subroutine
 
   recursive logical function livesteer_caused(effect)
@@ -331,10 +399,7 @@ contains
     character(*), intent(in) :: object
     procedure(livesteer_callback) :: binder
     integer, intent(out), optional :: stat
-    type(callbacks), pointer :: own
-    allocate (own)
-    own%handler => binder
-    call check(c_binder(c(object), c_funloc(run_handler), c_loc(own)), stat)
+    call check(c_binder(c(object), c_funloc(run_handler), held(binder)), stat)
   end subroutine
 
   ! A mesh's array is (x, y, [z,] [patch]), and a point set's is ([value,] point). With `patch`, it is that patch's,
@@ -423,27 +488,47 @@ contains
     procedure(livesteer_callback), optional :: checker
     character(*), intent(in), optional :: options
     integer, intent(out), optional :: stat
-    type(callbacks), pointer :: own
-    type(c_funptr) :: checking
-    allocate (own)
-    own%handler => handler
-    checking = c_null_funptr
-    if (present(checker)) own%check => checker
-    if (present(checker)) checking = c_funloc(run_check)
-    call check(c_command(c(object), c(name), c(params), c(options), c_funloc(run_handler), checking, c_loc(own)), stat)
+    call check(c_command(c(object), c(name), c(params), c(options), c_funloc(run_handler), checking(present(checker)), &
+                         held(handler, checker)), stat)
   end subroutine
+
+  recursive subroutine livesteer_request(object, name, params, checker, options, stat)
+    character(*), intent(in) :: object, name, params
+    procedure(livesteer_callback), optional :: checker
+    character(*), intent(in), optional :: options
+    integer, intent(out), optional :: stat
+    call check(c_request(c(object), c(name), c(params), c(options), checking(present(checker)), held(checker=checker)), stat)
+  end subroutine
+
+  recursive logical function livesteer_next_request(object, name)
+    character(*), intent(in) :: object, name
+    livesteer_next_request = c_next_request(c(object), c(name))
+  end function
 
   recursive subroutine livesteer_react(effect, reaction, per_step, stat)
     character(*), intent(in) :: effect
     procedure(livesteer_callback) :: reaction
     integer, intent(in), optional :: per_step
     integer, intent(out), optional :: stat
-    type(callbacks), pointer :: own
     if (present(per_step)) error stop "livesteer_react no longer takes per_step; delete that argument"
-    allocate (own)
-    own%handler => reaction
-    call check(c_react(c(effect), c_funloc(run_handler), c_loc(own)), stat)
+    call check(c_react(c(effect), c_funloc(run_handler), held(reaction)), stat)
   end subroutine
+
+  !> The data for run_handler and run_check. It is never freed.
+  recursive type(c_ptr) function held(handler, checker)
+    procedure(livesteer_callback), optional :: handler, checker
+    type(callbacks), pointer :: own
+    allocate (own)
+    if (present(handler)) own%handler => handler
+    if (present(checker)) own%check => checker
+    held = c_loc(own)
+  end function
+
+  recursive type(c_funptr) function checking(has_check)
+    logical, intent(in) :: has_check
+    checking = c_null_funptr
+    if (has_check) checking = c_funloc(run_check)
+  end function
 
   recursive integer(int64) function run_handler(data) bind(c, name="livesteer_fortran_handler")
     type(c_ptr), value :: data
@@ -539,6 +624,12 @@ contains
     integer, intent(out), optional :: stat
     call check(c_set(c(parameters), c(name), value), stat)
   end subroutine
+
+  recursive logical(c_bool) function is_set(flag)
+    logical, intent(in), optional :: flag
+    is_set = .false.
+    if (present(flag)) is_set = flag
+  end function
 
   recursive function c(text)
     character(*), intent(in), optional :: text

@@ -37,6 +37,20 @@ interface
     import
     integer(int64), intent(out), optional :: step, index
   end function
+  integer(c_int) function c_end_step(step, time, last, propose, data, values, count) bind(c, name="livesteer_end_step")
+    import
+    integer(int64), value :: step
+    real(dp), value :: time
+    logical(c_bool), value :: last
+    type(c_funptr), value :: propose
+    type(c_ptr), value :: data, values
+    integer(c_size_t), value :: count
+  end function
+  integer(c_int) function c_on_access(update, data) bind(c, name="livesteer_on_access")
+    import
+    type(c_funptr), value :: update
+    type(c_ptr), value :: data
+  end function
   integer(c_int) function c_agree(value) bind(c, name="livesteer_agree")
     import
     real(dp), intent(inout) :: value
@@ -178,6 +192,16 @@ interface
     character(kind=c_char), intent(in) :: object(*), name(*), params(*), options(*)
     type(c_funptr), value :: handler, check
     type(c_ptr), value :: data
+  end function
+  integer(c_int) function c_request(object, name, params, options, check, data) bind(c, name="livesteer_request")
+    import
+    character(kind=c_char), intent(in) :: object(*), name(*), params(*), options(*)
+    type(c_funptr), value :: check
+    type(c_ptr), value :: data
+  end function
+  logical(c_bool) function c_next_request(object, name) bind(c, name="livesteer_next_request")
+    import
+    character(kind=c_char), intent(in) :: object(*), name(*)
   end function
   integer(c_int) function c_react(effect, reaction, data) bind(c, name="livesteer_react")
     import

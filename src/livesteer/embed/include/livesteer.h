@@ -8,6 +8,7 @@
  *   before including this file. A result of 0 is then success, and after any other, livesteer_error() gives the cause.
  * - `fields`, `params` and `options` are Python's keyword arguments, written as the inside of a TOML table:
  *   "level = {unit = 'm', low = 0}, bed = 'm'". They may be NULL.
+ * - A run that nobody steers starts no Python, and doesn't check its declarations. LIVESTEER_CHECK=1 checks them.
  * - Arguments are copied, except the arrays that are bound.
  * - The solver's floating-point traps, flags and rounding are put aside during a call, and hold in its callbacks.
  */
@@ -70,7 +71,7 @@ int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, live
                              size_t resume_bytes, const char *options);
 /* The fields' arrays must still exist. Call it before MPI_Finalize. Collective. */
 int livesteer_close(void);
-/* What to store in the solver's own checkpoint, after livesteer_publish or livesteer_close. Save rank 0's bytes, which
+/* What to store in the solver's own checkpoint, after a step's end or livesteer_close. Save rank 0's bytes, which
  * hold the tracks whole. They last until the next checkpoint. Collective. */
 int livesteer_checkpoint_together(const void **bytes, size_t *count);
 /* The same, but it waits for no other rank. Each leaves its part of the tracks in the run's folder. */
@@ -79,22 +80,31 @@ int livesteer_checkpoint(const void **bytes, size_t *count);
  * Outside handlers, checks and reactions, the index is only for reports, and a replay may refuse it. */
 int livesteer_progress(int64_t *step, int64_t *index);
 
-/* ---- The boundary ---- */
+/* ---- The end of a step ---- */
 
-/* Replaces `value` with its minimum over all ranks, in place of the solver's own reduction. Collective. */
-int livesteer_agree(double *value);
-/* After livesteer_agree: whether this boundary uses the objects. If not, layouts can wait. The last step always
- * uses them, so test `last || livesteer_looking()`. The other order works too, if the solver then sets the same layouts
- * at each look. If it may not have, the step isn't kept. */
-bool livesteer_looking(void);
-/* Runs the commands that are due. Call it once for each accepted step, with a rising number. Collective. */
-int livesteer_apply(int64_t step, double time);
-/* The same, at the step with which the job ends. Every acked command applies, and clients can still see that step. */
-int livesteer_apply_last(int64_t step, double time);
-/* Whether a command of the last livesteer_apply, or of livesteer_close, had this effect. All have "applied". */
+/* Fills `values` with this rank's numbers, such as its next time step, and returns 0 or livesteer_fail("why"). It runs
+ * after the step's writes, and again if anything changes. So it must be safe to repeat, and must not communicate. */
+typedef int64_t (*livesteer_proposer)(void *data, double *values);
+/* Applies the commands that are due, replaces the `count` values with their minima over all ranks, and shows the step.
+ * Call it once for each accepted step, with a rising number, in place of the solver's own reduction. Collective.
+ * `last` on any rank makes this the job's final step on all, and it then has the effect "last".
+ * A solver with no reduction gives NULL for `propose`, and the same `last` on all ranks. */
+int livesteer_end_step(int64_t step, double time, bool last, livesteer_proposer propose, void *data, double *values,
+                       size_t count);
+/* Whether a command of the last step's end, or of livesteer_close, had this effect. All have "applied". */
 bool livesteer_caused(const char *effect);
-/* Shows the objects as they are now. Call it once after each livesteer_apply. Collective. */
+/* `update` sets the layouts and rows. It runs only at steps that use the objects, and must not communicate. */
+int livesteer_on_access(livesteer_callback update, void *data);
+/* Replaces `value` with its minimum over all ranks, in a handler or between steps. Collective. */
+int livesteer_agree(double *value);
+
+/* A step may instead end with livesteer_agree, livesteer_apply and livesteer_publish, which are all collective.
+ * Commands then take collectives of their own. At the job's final step, call livesteer_apply_last. */
+int livesteer_apply(int64_t step, double time);
+int livesteer_apply_last(int64_t step, double time);
 int livesteer_publish(int64_t step, double time);
+/* After livesteer_agree: whether this step uses the objects. The last always does, so test `last || livesteer_looking()`. */
+bool livesteer_looking(void);
 
 /* ---- Objects ---- */
 
@@ -108,7 +118,7 @@ int livesteer_rectilinear(const char *name, int dim, const int *cells, const dou
 /* This rank's patches. Corners are x first, from 0, in cells of the patch's level, and `hi` is exclusive.
  * Static fields must be bound again, unless the binder binds them, and the old arrays may be freed. */
 int livesteer_set_layout(const char *mesh, size_t count, int dim, const int *level, const int *lo, const int *hi);
-/* True bounds of a field, one for each patch, for the next livesteer_publish. Either may be NULL. */
+/* True bounds of a field, one for each patch, for the step that is ending. Either may be NULL. */
 int livesteer_set_bounds(const char *mesh, const char *field, size_t count, const double *high, const double *low);
 
 /* A flat mesh of triangles and quadrilaterals. A field with "association = 'vertex'" has a value for each vertex. */
@@ -170,7 +180,7 @@ int livesteer_bind_device(const char *object, const char *field, livesteer_trans
                           livesteer_transfer survey, void *data);
 
 /* Memory that other processes read in place, with no copy. The solver must call livesteer_writing before its first
- * write to it after each livesteer_publish. Without shared memory it is ordinary memory. */
+ * write to it after each step's end. Without shared memory it is ordinary memory. */
 int livesteer_allocate(livesteer_type type, size_t count, void **data);
 /* `data` points anywhere into what livesteer_allocate gave, or is NULL for all of it. It never waits. */
 int livesteer_writing(const void *data);
@@ -182,12 +192,18 @@ int livesteer_release(void *data);
  * `options` may give `effects`, `doc`, and `cost_s`, which is how many seconds a call takes. */
 int livesteer_command(const char *object, const char *name, const char *params, const char *options,
                       livesteer_callback handler, livesteer_callback check, void *data);
+/* A command that only tells the solver something, and so takes no collective. `check` may be NULL. It returns the
+ * pieces that a call concerns on this rank, may run more than once, and must neither communicate nor change anything. */
+int livesteer_request(const char *object, const char *name, const char *params, const char *options,
+                      livesteer_callback check, void *data);
+/* Takes the oldest accepted call, whose arguments are then LIVESTEER_ARGUMENTS. Take them all before a checkpoint. */
+bool livesteer_next_request(const char *object, const char *name);
 /* Runs `reaction` straight after each command with this effect, so perhaps many times in a step. Collective.
- * If it fails on any rank, the step's commands finish, and then livesteer_apply fails on all. */
+ * If it fails on any rank, the step's commands finish, and then the step's end fails on all. */
 int livesteer_react(const char *effect, livesteer_callback reaction, void *data);
 
 /* ---- Values ----
- * `owner` is a parameters object or, inside a handler or check, LIVESTEER_ARGUMENTS. A variable must have room for all
+ * `owner` is a parameters object or, for a command or a request, LIVESTEER_ARGUMENTS. A variable must have room for all
  * that the declaration lets a client send. */
 #define LIVESTEER_ARGUMENTS ""
 
@@ -275,6 +291,8 @@ static struct livesteer_exceptions : livesteer_unwinder {
 #define livesteer_checkpoint(...) LIVESTEER_MUST(livesteer_checkpoint(__VA_ARGS__))
 #define livesteer_checkpoint_together(...) LIVESTEER_MUST(livesteer_checkpoint_together(__VA_ARGS__))
 #define livesteer_progress(...) LIVESTEER_MUST(livesteer_progress(__VA_ARGS__))
+#define livesteer_end_step(...) LIVESTEER_MUST(livesteer_end_step(__VA_ARGS__))
+#define livesteer_on_access(...) LIVESTEER_MUST(livesteer_on_access(__VA_ARGS__))
 #define livesteer_agree(...) LIVESTEER_MUST(livesteer_agree(__VA_ARGS__))
 #define livesteer_apply(...) LIVESTEER_MUST(livesteer_apply(__VA_ARGS__))
 #define livesteer_apply_last(...) LIVESTEER_MUST(livesteer_apply_last(__VA_ARGS__))
@@ -300,6 +318,7 @@ static struct livesteer_exceptions : livesteer_unwinder {
 #define livesteer_writing(...) LIVESTEER_MUST(livesteer_writing(__VA_ARGS__))
 #define livesteer_release(...) LIVESTEER_MUST(livesteer_release(__VA_ARGS__))
 #define livesteer_command(...) LIVESTEER_MUST(livesteer_command(__VA_ARGS__))
+#define livesteer_request(...) LIVESTEER_MUST(livesteer_request(__VA_ARGS__))
 #define livesteer_react(...) LIVESTEER_MUST(livesteer_react(__VA_ARGS__))
 #define livesteer_get(...) LIVESTEER_MUST(livesteer_get(__VA_ARGS__))
 #define livesteer_get_float(...) LIVESTEER_MUST(livesteer_get_float(__VA_ARGS__))
