@@ -51,8 +51,7 @@ for step in range(1, steps + 1):
     change = dt * (diffusivity * (around - 4 * u[1:-1, 1:-1]) / dx**2 + power * flame)
     steering.writing(u)  # steering, in place
     u[1:-1, 1:-1] += change
-    steering.apply(step, time=step * dt, last=step == steps)  # steering
-    steering.publish(step, time=step * dt)  # steering
+    steering.end_step(step, time=step * dt, last=step == steps)  # steering
 
 steering.close()  # steering
 total = comm.reduce(u[1:-1, 1:-1].sum())

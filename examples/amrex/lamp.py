@@ -127,8 +127,7 @@ def steer(plate, steps):
             plate.advance(lamp["power"])
             if step % REGRID_EVERY == 0:
                 regrid()
-            steering.apply(step, plate.time, last=step == steps)
-            steering.publish(step, plate.time)
+            steering.end_step(step, plate.time, last=step == steps)
             yield step
     finally:
         steering.close()

@@ -29,7 +29,7 @@ FIELDS = STORED | {"depth": Field("m", derive="stage - elevation"), "speed": Fie
 class Steered(anuga.Operator):
     """ANUGA calls its operators in order, once a step, so make this one last.
 
-    ANUGA keeps its reduction for dt to itself, so there is no `agree`, and the library runs its own ballot.
+    ANUGA keeps its reduction for dt to itself, so there is nothing to propose, and the library runs its own ballot.
     """
 
     def __init__(self, domain, inlet):
@@ -46,8 +46,7 @@ class Steered(anuga.Operator):
     def __call__(self):
         """ANUGA shortens its last step so that it ends at the final time, which `evolve` must be given."""
         self.step, self.time = self.step + 1, self.time + self.get_timestep()
-        self.steering.apply(self.step, self.time, last=self.time >= self.domain.finaltime - anuga.config.epsilon)
-        self.steering.publish(self.step, self.time)
+        self.steering.end_step(self.step, self.time, last=self.time >= self.domain.finaltime - anuga.config.epsilon)
 
     def parallel_safe(self):
         return True

@@ -16,6 +16,7 @@ static int rank, ranks, tiles; /* This rank has every `ranks`th tile. */
 static int level[ACROSS * UP], lo[ACROSS * UP][2], hi[ACROSS * UP][2];
 static double *heat[ACROSS * UP], probe[ACROSS * UP];
 static struct { int64_t step; double time, angle; } now;
+static bool is_shown; /* Livesteer has the present layout. */
 
 static int side(int t) { return level[t] ? SIDE * RATIO : SIDE; }
 static double centre(int t, int axis, double cell) { return (lo[t][axis] + cell + 0.5) * TILE_M / side(t); }
@@ -23,7 +24,7 @@ static double centre(int t, int axis, double cell) { return (lo[t][axis] + cell 
 /* Give a tile another level, and keep its heat. */
 static void remake(int t, int to) {
     int old = side(t), number = rank + t * ranks, corner[2] = {number % ACROSS, number / ACROSS};
-    level[t] = to;
+    level[t] = to, is_shown = false;
     int n = side(t), most = n > old ? n : old;
     double *fresh = calloc(n * n, sizeof *fresh), share = (double)n * n / (most * most);
     for (int j = 0; j < most; j++)
@@ -34,7 +35,11 @@ static void remake(int t, int to) {
     for (int axis = 0; axis < 2; axis++) lo[t][axis] = corner[axis] * n, hi[t][axis] = lo[t][axis] + n;
 }
 
-static void show_tiles(void) { livesteer_set_layout("plate", tiles, 2, level, *lo, *hi); }
+/* Livesteer calls this at the steps at which it needs the plate. */
+static int64_t show_tiles(void *data) {
+    if (!is_shown) livesteer_set_layout("plate", tiles, 2, level, *lo, *hi);
+    return is_shown = true;
+}
 
 /* Livesteer calls this whenever it needs a field, so the tiles may move at any time. */
 static int64_t bind_fields(void *data) {
@@ -45,11 +50,10 @@ static int64_t bind_fields(void *data) {
 
 static void advance(double dt, double power, double cooling) {
     double x = 1 + 0.6 * cos(now.angle), y = 0.5 + 0.3 * sin(now.angle);
-    bool regridded = false;
     for (int t = 0; t < tiles; t++) {
         double middle = (side(t) - 1) / 2.0;
         int near = hypot(centre(t, 0, middle) - x, centre(t, 1, middle) - y) < 0.2;
-        if (near != level[t] && now.step % 10 == 0) remake(t, near), regridded = true;
+        if (near != level[t] && now.step % 10 == 0) remake(t, near);
         for (int j = 0, n = side(t); j < n; j++)
             for (int i = 0; i < n; i++) {
                 double dx = centre(t, 0, i) - x, dy = centre(t, 1, j) - y, *cell = &heat[t][j * n + i];
@@ -57,7 +61,14 @@ static void advance(double dt, double power, double cooling) {
             }
         probe[t] = heat[t][0];
     }
-    if (regridded) show_tiles();
+}
+
+/* A step may add no more than 2.5 K to a cell. */
+static int64_t propose_dt(void *data, double *dt) {
+    double power;
+    livesteer_get("lamp", "power", &power);
+    *dt = 2.5 / fmax(power, 250);
+    return 0;
 }
 
 static int64_t check_quench(void *data) {
@@ -84,8 +95,6 @@ static int64_t quench(void *data) {
     return touched;
 }
 
-static int64_t nothing(void *data) { return 1; } /* For commands that only have an effect. */
-
 static void declare(void) {
     const double domain[] = {0, 0, ACROSS * TILE_M, UP * TILE_M};
     livesteer_mesh("plate", 2, domain, (int[]){ACROSS * SIDE, UP * SIDE}, 2, (int[]){RATIO}, 0,
@@ -93,7 +102,7 @@ static void declare(void) {
                    "unit = 'm', time_unit = 's', regions = {left = [0, 0, 1, 1]}");
     livesteer_command("plate", "quench", "region = {type = 'region'}, to = {default = 20, unit = 'degC'}",
                       "doc = 'Cool a region at once.'", quench, check_quench, NULL);
-    show_tiles();
+    livesteer_on_access(show_tiles, NULL);
     livesteer_binder("plate", bind_fields, NULL);
 
     int64_t ids[ACROSS * UP];
@@ -110,8 +119,8 @@ static void declare(void) {
                          "power = {unit = 'K/s', low = 0, high = 500}, speed = {unit = 'rad/s', low = -9, high = 9}, "
                          "cooling = {unit = '1/s', low = 0, high = 10}",
                          3, (double[]){50, 1, 0.2}, NULL);
-    livesteer_command("lamp", "save", NULL, "effects = ['save'], doc = 'Write a checkpoint.'", nothing, NULL, NULL);
-    livesteer_command("lamp", "stop", NULL, "effects = ['stop'], doc = 'End the run.'", nothing, NULL, NULL);
+    livesteer_request("lamp", "save", NULL, "effects = ['save'], doc = 'Write a checkpoint.'", NULL, NULL);
+    livesteer_request("lamp", "stop", NULL, "effects = ['stop'], doc = 'End the run.'", NULL, NULL);
 }
 
 /* A checkpoint is a file for each rank: `now`, each tile's level and heat, and then Livesteer's own bytes. */
@@ -163,19 +172,17 @@ int main(int argc, char **argv) {
     livesteer_attach_mpi(MPI_COMM_WORLD, state, bytes, NULL);
     declare();
 
-    for (bool last = now.step >= steps; !last;) {
-        double power, speed, cooling, dt = 0.01;
+    double power, speed, cooling, dt;
+    propose_dt(NULL, &dt);
+    while (now.step < steps && !livesteer_caused("last")) {
         livesteer_get("lamp", "power", &power);
         livesteer_get("lamp", "speed", &speed);
         livesteer_get("lamp", "cooling", &cooling);
         advance(dt, power, cooling);
         now.step++, now.time += dt, now.angle += speed * dt;
 
-        livesteer_agree(&dt); /* in place of the solver's MPI_Allreduce of the next dt */
-        last = now.step >= steps || livesteer_caused("stop"); /* So `stop` ends the run after one more step. */
-        if (last) livesteer_apply_last(now.step, now.time);
-        else livesteer_apply(now.step, now.time);
-        livesteer_publish(now.step, now.time);
+        /* This takes the place of the solver's MPI_Allreduce. `stop` ends the run after one more step. */
+        livesteer_end_step(now.step, now.time, now.step >= steps || livesteer_caused("stop"), propose_dt, NULL, &dt, 1);
         if (livesteer_caused("save")) save("saved");
     }
     livesteer_close();

@@ -62,8 +62,10 @@ contains
     if (abs(height) > depth) check_splash = livesteer_fail("the splash is higher than the pond is deep")
   end function
 
-  integer function nothing()  ! for commands that only have an effect
-    nothing = 1
+  real(dp) function stable_dt()
+    real(dp) :: depth
+    call livesteer_get("paddle", "depth", depth)
+    stable_dt = 0.5_dp*dx/sqrt(gravity*depth)
   end function
 
   integer function bind_fields()  ! Livesteer calls this whenever it needs a field.
@@ -91,8 +93,8 @@ contains
 
     call livesteer_parameters("paddle", "stroke = {default = 0.05, unit = 'm/s', low = 0, high = 1}, " // &
                               "depth = {default = 2, unit = 'm', low = 0.1, high = 10}, paused = false")
-    call livesteer_command("paddle", "save", "", nothing, options="effects = ['save'], doc = 'Write a checkpoint.'")
-    call livesteer_command("paddle", "stop", "", nothing, options="effects = ['stop'], doc = 'End the run.'")
+    call livesteer_request("paddle", "save", "", options="effects = ['save'], doc = 'Write a checkpoint.'")
+    call livesteer_request("paddle", "stop", "", options="effects = ['stop'], doc = 'End the run.'")
   end subroutine
 
   integer function open_checkpoint(name, status) result(unit)
@@ -147,20 +149,19 @@ program main
   call livesteer_attach_mpi(MPI_COMM_WORLD, state)
   call declare()
 
+  dt = stable_dt()
   ending = step >= steps
   do while (.not. ending)
     call livesteer_get("paddle", "depth", depth)
     call livesteer_get("paddle", "stroke", stroke)
     call livesteer_get("paddle", "paused", paused)
-    dt = 0.5_dp*dx/sqrt(gravity*depth)
     if (.not. paused) call advance(dt, depth, stroke)
     step = step + 1
     time = time + dt
 
     ending = livesteer_caused("stop")  ! So `stop` ends the run after one more step.
     if (step >= steps) ending = .true.
-    call livesteer_apply(step, time, last=ending)  ! This solver has no reduction, so the library votes by itself.
-    call livesteer_publish(step, time)
+    call livesteer_end_step(step, time, stable_dt, dt, last=ending)  ! in place of the solver's MPI_Allreduce
     if (livesteer_caused("save")) call save("saved")
   end do
   call livesteer_close()

@@ -1,5 +1,7 @@
 """Veros's own circumpolar channel, unmodified, on JAX: an ocean on a C-grid that is stretched in z and has land.
 
+It ends each step with `apply` and `publish`, between which a solver may do work of its own.
+
 pip install veros jax
 livesteer run -- python examples/veros/channel.py [STEPS]
 

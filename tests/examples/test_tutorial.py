@@ -40,11 +40,11 @@ def in_a_terminal(command, folder, status=128 + signal.SIGTERM):
     assert process.returncode == status, screen.read_text()
 
 
-def test_the_tutorial_shows_the_examples_own_15_lines():
+def test_the_tutorial_shows_the_examples_own_14_lines():
     added = [line.removesuffix(MARK) for line in STENCIL.read_text().splitlines() if line.endswith(MARK)]
     shown = [line for line in blocks("tutorial.md", "python stencil").splitlines() if line]
     assert [line for line in shown if not line.startswith(("for step", "    ..."))] == added
-    assert len(added) <= 15
+    assert len(added) <= 14
 
 
 def test_steering_leaves_the_numbers_alone(tmp_path):
