@@ -29,9 +29,10 @@ def _quietly(run: Callable[[int], Result], seed: int) -> Result:
 @click.option("--jobs", default=min(os.cpu_count() or 1, 8), help="How many processes to use.")
 @click.option("--tell", type=int, help="Run only this seed, and print all that happened.")
 @click.option("--programs", is_flag=True, help="Generate solvers, and compare their runs, resumes and replays.")
-def main(seeds: int, first: int, jobs: int, tell: int | None, programs: bool) -> None:
+@click.option("--one-call", is_flag=True, help="The same, for solvers that can end a step with `end_step` too.")
+def main(seeds: int, first: int, jobs: int, tell: int | None, programs: bool, one_call: bool) -> None:
     """Run Livesteer's roles under seeded faults, and check the promises. The exit status is 1 if one is broken."""
-    run = run_program_trial if programs else run_trial
+    run = partial(run_program_trial, one_call=one_call) if programs or one_call else run_trial
     if tell is not None:
         result = run(tell)
         click.echo("\n".join([*result.story, result.detail or "ok"]))
@@ -51,7 +52,7 @@ def main(seeds: int, first: int, jobs: int, tell: int | None, programs: bool) ->
     )
     click.echo("Seeds that reached each mark: " + ", ".join(f"{it} {n}" for it, n in marks.most_common()))
     for kind, failed in failures.items():
-        command = f"python -m tests.simulator{' --programs' * programs} --tell {min(failed)}"
+        command = f"python -m tests.simulator{' --programs' * programs}{' --one-call' * one_call} --tell {min(failed)}"
         click.echo(f"FAILED, {kind}: {len(failed)} seeds; see `{command}`")
     raise SystemExit(bool(failures))
 

@@ -13,6 +13,7 @@ import numpy as np
 import livesteer
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import SteeringError, UsageError
+from tests.simulator.one_call import Form
 from tests.simulator.programs import FLOATS, Program, Solver, State, first_state
 from tests.simulator.toy import PATCHES, Job, Toy
 from tests.simulator.users import User
@@ -24,6 +25,7 @@ class Launch:
 
     program: Program
     names_last: bool = True
+    form: Form = "three calls"
 
 
 class Generated(Toy):
@@ -32,7 +34,7 @@ class Generated(Toy):
     launch: ClassVar[Launch]
 
     def __init__(self, job: Job, rank: int) -> None:
-        self.names_last = self.launch.names_last
+        self.names_last, self.form = self.launch.names_last, self.launch.form
         self.trace: dict[tuple[int, bool], State] = {}
         self.indices: dict[int, int] = {}  # by step
         self.shown: dict[tuple[int, int], float] = {}  # the sum of its levels in a pause, by step and index
@@ -59,7 +61,9 @@ class Generated(Toy):
         job, shape = self.job, self.shape
         self.phase = "stepping"
         saved = job.resume.states if job.resume else first_state()
-        solver = Solver(self.launch.program, self.steering, self.rank, len(job.nodes), self._exchange, saved)
+        solver = self.launch.program.solver(
+            self.steering, self.rank, len(job.nodes), self._exchange, saved, form=self.form
+        )
         self._note_pauses(solver)
         while self.step < job.last_step:
             self.step = shape.step_after(self.step)

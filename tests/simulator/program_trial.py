@@ -14,10 +14,12 @@ from typing import Any
 from unittest.mock import patch
 
 from livesteer.model.entries import RAN, Outcome, Progress
+from livesteer.model.errors import Ended
 from livesteer.wire import codec
 from livesteer.wire.api import Record
 from tests.simulator.checks import require
 from tests.simulator.loop import Violation
+from tests.simulator.one_call import FORMS, OneCallProgram
 from tests.simulator.program_jobs import Generated, Launch, ask, steer
 from tests.simulator.programs import Program, State
 from tests.simulator.reference import describe, expected_states
@@ -45,7 +47,7 @@ class ProgramTrial(Trial):
 
     def run(self) -> None:
         world, random = self.world, self.random
-        self._launch.names_last = random.random() < self._last_share
+        self._draw_launch(self._last_share)
         world.boot()
         for number in range(2):
             world.user(f"user{number}").ready()
@@ -141,7 +143,7 @@ class ProgramTrial(Trial):
         """Returns whether `attach` has accepted the checkpoint."""
         world, random, before = self.world, self.random, self._history()
         world.job.kill()
-        self._launch.names_last = random.random() < self._last_share
+        self._draw_launch(self._last_share)
         revising = self._revising or (skip and random.random() < 0.5)
         job = world.launch(checkpoint, self._draw_ranks(), skip, range(1, len(before) + 1) if revising else ())
         job.last_step = last_step
@@ -155,6 +157,14 @@ class ProgramTrial(Trial):
         require("contradicts" in job.refusal, "refused", job.refusal)
         require(self._history() == before, "refused", f"the history was changed by a refused start: {job.refusal}")
         return False
+
+    def _draw_launch(self, last_share: float) -> None:
+        """A log that was written with one form of a step's end is resumed and replayed with the others."""
+        launch = self._launch
+        launch.names_last = self.random.random() < last_share
+        if isinstance(launch.program, OneCallProgram):
+            before, launch.form = launch.form, self.random.choice(FORMS)
+            self.world.mark(f"{before}, then {launch.form}", self.world.jobs)
 
     def _draw_ranks(self) -> int:
         ranks = self.world.shape.ranks
@@ -256,14 +266,17 @@ class ProgramTrial(Trial):
                 raise Violation("state", f"at (step, closed) {moment}, {what} has (found, right) {wrong}")
 
     def _check_told(self) -> None:
-        """What a client was told stands, unless a skip came before it. A refusal stands even then."""
-        final = {it.index: it.outcome for it in self._history() if it.outcome and not it.outcome.action}
+        """What a client was told stands, unless a skip came first. A refusal stands even then, except a cancel's."""
+        records = [it for it in self._history() if it.outcome and not it.outcome.action]
+        final = {it.index: it.outcome for it in records}
+        first_skip = min([it.index for it in records if it.outcome.status == "skipped"], default=_AIMLESS)
+        retried = {it.index for it in records if it.command.name == "cancel" and it.index > first_skip}
         for told in self._told:
             now = final[told.index]
             if "skipped" in (told.status, now.status) or told.status == "not_applied":
                 continue
             require(now.step == told.step, "told", f"a client was told {told}, and the history has {now}")
-            may_change = self._has_skipped and told.status in RAN and now.revised
+            may_change = self._has_skipped and (told.status in RAN or told.index in retried) and now.revised
             require(now.status == told.status or may_change, "told", f"{told} became {now}")
 
     def _check_replies(self) -> None:
@@ -283,7 +296,7 @@ class ProgramTrial(Trial):
         world, records, checkpoints = self.world, self._history(), self._checkpoints_so_far()
         own = [*world.job.checkpoints, *world.job.around_closing]
         for checkpoint in (None, *self.random.sample(checkpoints, min(len(checkpoints), _REPLAYS_MAX))):
-            self._launch.names_last = self.random.random() < 0.5
+            self._draw_launch(0.5)
             job = self._replay(world.job.step, checkpoint)
             if "contradicts" in job.refusal:
                 require(checkpoint and not any(checkpoint is it for it in own), "refused", job.refusal)
@@ -339,9 +352,9 @@ def _level(job: Job, step: int) -> float:
     return sum(state["level", patch] for patch in range(PATCHES))
 
 
-def run_program_trial(seed: int) -> Result:
+def run_program_trial(seed: int, one_call: bool = False) -> Result:
     random = Random(f"program {seed}")
-    launch = Launch(Program.draw(random))
+    launch = Launch((OneCallProgram if one_call else Program).draw(random))
     shape = replace(
         random_shape(random),
         toy=type("Generated", (Generated,), {"launch": launch}),
@@ -358,8 +371,8 @@ def run_program_trial(seed: int) -> Result:
         world.say(f"{shape} {launch.program}")
         try:
             trial.run()
-        except Violation as violation:
-            kind = violation.kind
+        except (Violation, Ended) as violation:
+            kind = getattr(violation, "kind", "last step")
             detail = "".join(traceback.format_exception(violation.__cause__ or violation, limit=-4))
     counts = {"faults": trial.faults, "attempts": len(world.jobs), "outcomes": len(trial._told)}
     counts["replies"] = len(trial._replies)

@@ -61,6 +61,9 @@ class Program:
             hears_closing=chance(0.7),
         )
 
+    def solver(self, *arguments: Any, form: str = "three calls") -> Solver:
+        return Solver(self, *arguments)
+
 
 def first_state() -> State:
     cells = {(field, patch): patch for field in ("level", "bed") for patch in range(PATCHES)}
@@ -175,12 +178,15 @@ class Solver:
         self._take_patches(saved)
         self._lay_out()
         row["level"] = lambda: self._shown("level")
-        row.command(self._stir, name="stir", cost_s=0.01)
-        row.command(self._stir, name="stir_if_fit", check=self._check_fit, cost_s=0.01)
+        self._declare_stirring(row)
         row.command(self._stir, name="refine", effects=("regrid",), cost_s=0.01)
         row.command(self._stumble, name="stumble", cost_s=0.01)
         if self.program.hears_edits:
             row.on_edit = self._hear_edit
+
+    def _declare_stirring(self, row: Any) -> None:
+        row.command(self._stir, name="stir", cost_s=0.01)
+        row.command(self._stir, name="stir_if_fit", check=self._check_fit, cost_s=0.01)
 
     def _shown(self, field: str) -> Any:
         return list(self._fields[field]) if self.program.as_list else self._fields[field]

@@ -8,8 +8,9 @@ still shows.
 from __future__ import annotations
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
+from contextlib import suppress
 from copy import deepcopy
 from typing import Any
 
@@ -18,7 +19,7 @@ import numpy as np
 from livesteer.model.entries import RAN, Command
 from livesteer.wire.api import Record
 from tests.simulator.loop import Violation
-from tests.simulator.programs import PLANNED, Program, Solver, State, first_state
+from tests.simulator.programs import PLANNED, Program, State, first_state
 
 
 class _Object:
@@ -48,6 +49,18 @@ class _Object:
     ) -> None:
         self.handlers[name] = handler
         self.checks[name] = check
+
+    def request(self, check: Callable[..., Any], name: str) -> deque[dict[str, Any]]:
+        queue: deque[dict[str, Any]] = deque()
+
+        def take(target: _Object, **args: Any) -> None:
+            with suppress(ValueError):  # A group's checks have all passed before any of its parts runs.
+                if handler := check(target, **args):
+                    return handler()
+            queue.append(args)
+
+        self.command(take, name, check)
+        return queue
 
     def edit(self, field: str) -> Any:
         if self.on_edit:
@@ -106,6 +119,7 @@ class Reference:
         self._plans: dict[tuple[str, str], Record] = {}  # by key and parameter
         self._time = 0.0
         self._agrees = False
+        self._update: Callable[[], Any] = bool
 
     def has_closing(self) -> bool:
         return (self.step, True) in self._batches
@@ -124,6 +138,9 @@ class Reference:
 
     def react(self, effect: str, reaction: Callable[[], None]) -> None:
         self._reactions[effect] = reaction
+
+    def on_access(self, update: Callable[[], Any]) -> None:
+        self._update = update
 
     def _ignore(self, *_: Any) -> None:
         pass
@@ -156,6 +173,7 @@ class Reference:
         return effects
 
     def _run_batch(self, closing: bool) -> None:
+        self._update()
         self._reaction_failed = False
         for record in self._batches.get((self.step, closing), ()):
             if record.command.key or record.command.name == "all":
@@ -248,7 +266,7 @@ def _batches(records: list[Record]) -> dict[tuple[int, bool], list[Record]]:
 def expected_states(program: Program, records: list[Record], steps: list[int]) -> dict[tuple[int, bool], State]:
     """By step, and by whether the solver has closed there."""
     library = Reference(records)
-    solver = Solver(program, library, 0, 1, lambda share: share, first_state())
+    solver = program.solver(library, 0, 1, lambda share: share, first_state())
     states = {}
     for step in steps:
         solver.advance()
