@@ -21,14 +21,18 @@ class Contract(Enum):
     """Each value is the cure. The manual's table has a row for each name."""
 
     SAME_CALLS = "Make each collective call on every rank, in the same order and with the same step"
-    LAST_STEP = "Pass last=True to the final apply on all ranks, which is livesteer_apply_last in C and Fortran"
-    FITTING_ARRAYS = "At every publish, each field's function must give an array that fits the layout"
+    LAST_STEP = "Pass last=True to the final end_step, or to the final apply on all ranks"
+    STEADY_PROPOSALS = (
+        "The function that end_step is given may run many times in a step, so it must only read the state"
+    )
+    REQUESTS_TAKEN = "Take each request's calls from its queue before a checkpoint, or a resumed run lacks them"
+    FITTING_ARRAYS = "At each step's end, each field's function must give an array that fits the layout"
     OWN_MEMORY = "Bind the memory that the solver computes from, give the field a setter, or declare it read-only"
     ANNOUNCED_WRITES = (
         "Call steering.writing(array) before any write to a shared array, and edit(field, rows) before any write to a "
         "lent one that has been published"
     )
-    TRUE_BOUNDS = "Give set_bounds the extremes of the values as they are at this publish, or give it none"
+    TRUE_BOUNDS = "Give set_bounds the extremes of the values as they are at the step's end, or give it none"
     ONE_OWNER = "Give each patch, cell and point to one rank, and flag every other copy as a ghost"
     LASTING_IDS = "If the solver renumbers its points, declare them with ids=False"
     EQUAL_PARAMETERS = "Assign a parameter the same value on every rank"

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from livesteer.model.errors import UsageError
+from livesteer.model.region import brief
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.boundary import parting
 from livesteer.rank.checking import objects
@@ -101,6 +102,20 @@ class CheckedSteering(Steering):
         if self.step == self._commands.deletions._saved_step and self._begun and not self._commands.applying:
             self._deleted_after_saving[name] = self.step
 
+    def end_step(
+        self, step: int, time: float, propose: Callable[[], Any] | None = None, *, last: bool = False
+    ) -> tuple[Any, frozenset[str]]:
+        if self._is_checking():
+            proposes = f"no function{', last=True' * bool(last)}"
+            if callable(propose):
+                first, second = np.array(propose()), np.array(propose())
+                proposes = f"a function that gives {first.size} values"
+                if repr(first.tolist()) != repr(second.tolist()):
+                    evidence = f"two calls in a row have proposed {brief(first.tolist())} and {brief(second.tolist())}"
+                    self._findings.hint(Contract.STEADY_PROPOSALS, "", evidence)
+            self._findings.meet(f"end_step({step}) with {proposes}")
+        return super().end_step(step, time, propose, last=last)
+
     def agree(self, value: float) -> float:
         if not (self._commands.applying or self._closed):
             self._findings.meet("agree")
@@ -144,6 +159,10 @@ class CheckedSteering(Steering):
         if not is_whole and self._comm.rank == 0 and self._comm.size > 1:
             evidence = "this checkpoint leaves tracks in files, which may be gone or incomplete at a resume"
             self._findings.hint(Contract.SAVING_TOGETHER, "", evidence)
+        for owner in self._objects.own.values():
+            for name in [name for name, it in owner.handlers.items() if it.queue and it.queue[-1]]:
+                evidence = f"calls of {owner.spec.name}.{name} are still in their queue, which no checkpoint holds"
+                self._findings.hint(Contract.REQUESTS_TAKEN, f"{owner.key} {name}", evidence)
         return super().checkpoint(together=together)
 
     def _end(self) -> None:
