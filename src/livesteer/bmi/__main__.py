@@ -46,16 +46,24 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
     say = partial(click.echo, err=True)
     with attach() as steering:
         updates = _updates_of_run(updates, steering.attempt)
-        steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
-        stops: list[int] = []
-        steering.react("stop", lambda: stops.append(steering.step))  # `apply` may raise at every step.
+        stops = steering.parameters("job").request(lambda target: None, name="stop", effects=("stop",))
         scalars: list[Scalars] = []
+        used_at = 0  # Steering has last used the model at this step, and its commands may have changed any variable.
 
+        @steering.on_access
         def refresh() -> None:
+            nonlocal used_at
+            used_at = steering.step
             for it in scalars:
                 it.fetch()
 
-        steering._boundary.before_paused_frame = refresh
+        def finish() -> float:
+            if used_at == steering.step:
+                refresh()
+            for it in scalars:
+                it.report()
+            return 0.0
+
         for step in itertools.count(1):
             began = time.monotonic()
             for _ in range(updates):
@@ -66,17 +74,9 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
                 time.sleep(max(began + pace - time.monotonic(), 0.0))
             if step == 1:  # Some models give their variables their sizes only now.
                 scalars = declare(steering, model, say, crs=crs, time_unit=unit_from(model, "get_time_units"))
-            is_last, effects = clock.is_over or bool(stops), frozenset(["applied"])  # if `apply` raises
-            steering.agree(0.0)
-            if is_last or steering.looking:
-                refresh()
+            is_last = clock.is_over or bool(stops)
             with suppress(ModelRefused):  # That command has failed, and the run goes on.
-                effects = steering.apply(step, clock.now, last=is_last)
-            if effects:
-                refresh()
-            for it in scalars:
-                it.report()
-            steering.publish(step, clock.now)
+                steering.end_step(step, clock.now, finish, last=is_last)
             if clock.is_over and not math.isclose(clock.now, clock.end):
                 say(f"the model has stopped at {clock.now:.15g}, since it can't be updated to {clock.end:.15g}")
             if is_last:
