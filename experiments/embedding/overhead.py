@@ -1,82 +1,64 @@
-"""What steering adds to the C and Fortran examples.
+"""The thread time that the end of a step takes in C and Fortran, on few and on thousands of boxes.
 
-    python experiments/embedding/overhead.py [ROUNDS [WORK [explain]]]
+    python experiments/embedding/overhead.py [SECONDS [STEP_MS]]
 
-One rank shares a core with its agent; the other processes have a second core. Bare, idle and watched runs take turns.
-A watched run gets 20 windows, 20 maxima and 2 commands a second.
-
-A machine's speed drifts between runs, so each run's step time is divided by the CPU time of the solver's own code in
-that run. That counts the library's calls and the time lost to the agent, but not their harm to the solver's cache.
+One rank has a core to itself, and steps with cold caches. A loaded run gets 100 small windows and 4 writes a second.
+The budget is raised, so that all of that is served and the figures are costs, not limits. They leave out the agent.
 """
 
-import json
 import os
-import statistics
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import count, product
 from pathlib import Path
 
 import livesteer
 from livesteer.embed import flags
-from livesteer.launch import LocalCluster, Pins
+from livesteer.launch import LocalCluster
 
 HERE = Path(__file__).parent
-EXAMPLES = HERE.parents[1] / "examples"
-WRAP = [f"-Wl,--wrap=livesteer_{it}" for it in ("agree", "apply", "publish", "get", "set_layout")]
-CASES = {
-    "C": (["mpicc", EXAMPLES / "c/lamp.c"], "plate", "heat"),
-    "Fortran": (["mpifort", *sorted(flags.FORTRAN.glob("*.f90")), EXAMPLES / "fortran/pond.f90"], "water", "level"),
+BUILDS = {
+    "C": ["cc", HERE / "boxes.c"],
+    "Fortran": ["gfortran", "-DCLOCKS_ONLY", flags.FORTRAN / "livesteer.f90", HERE / "boxes.f90", HERE / "boxes.c"],
 }
 
 
-def steered(folder, program, cores, mesh, field, watched, explain):
-    pins = Pins(agents=cores[:1], stations=cores[1:], gateways=cores[1:])
-    with LocalCluster(folder, nodes=1, command=program, pins=pins) as cluster, cluster.connect(timeout=2) as run:
-        asked, started, charged = 0, time.monotonic(), None
-        while cluster.simulation_running():
-            time.sleep(max(0.0, started + (asked := asked + 1) / 40 - time.monotonic()))
-            with suppress(livesteer.SteeringError):
-                if watched:
-                    run[mesh].query("window" if asked % 2 else "max", field)
-                if watched and asked % 20 == 0:
-                    run[mesh].add(field, 0.001, region=[0.5, 0.5, 0.7, 0.7])
-                if explain and asked == 200:
-                    charged = (
-                        (it := run.status()).lane,
-                        {kind: round(100 * part, 2) for kind, part in it.shares.items()},
-                    )
-        result = json.loads(cluster.output("simulation").splitlines()[-1])
-        if explain:
-            print(f"  us a step: {result['calls']}; charged: {charged}")
-        return result
+def steered(folder, program, is_loaded):
+    def ask(number):
+        with suppress(livesteer.SteeringError):
+            if number % 25 == 0:
+                mesh.add("u", 0.001, region=[0, 0, 0.02, 0.01])
+            mesh.window("u", region=[0, 0, 0.05 + number % 50 / 1000, 0.01], shape=(8, 32))
+
+    with (
+        LocalCluster(folder, nodes=1, command=program, budget=1.0) as cluster,
+        cluster.connect(timeout=20) as run,
+        ThreadPoolExecutor(32) as pool,
+    ):
+        mesh, started = run["mesh"], time.monotonic()
+        for number in count():
+            if not cluster.simulation_running():
+                return cluster.output("simulation").split()[-1]
+            time.sleep(max(0.0, started + number / 100 - time.monotonic()))
+            if is_loaded:
+                pool.submit(ask, number)
 
 
-def stretch(result):
-    return result["step_ms"] / result["solver_ms"]
-
-
-def main(rounds="5", work="0", explain=""):
-    cores = tuple(sorted(os.sched_getaffinity(0))[:2])
-    os.sched_setaffinity(0, cores[1:])
-    os.environ["WORK"] = work
-    for name, (build, mesh, field) in CASES.items():
+def main(seconds="4", step_ms="50"):
+    first, *others = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, others)
+    for (name, build), boxes in product(BUILDS.items(), ("4", "3500")):
         with tempfile.TemporaryDirectory() as folder:
-            rest = [HERE / "timer.c", *flags.compiler_flags(), *flags.linker_flags(), *WRAP]
-            subprocess.run([*build, "-O2", *rest, "-o", "program"], cwd=folder, check=True)
-            program, results = ["taskset", "-c", str(cores[0]), f"{folder}/program"], {"idle": [], "watched": []}
-            for _ in range(int(rounds)):
-                bare = json.loads(subprocess.check_output(program, env=os.environ | {"BARE": "1"}))
-                for load, found in results.items():
-                    it = steered(f"{folder}/run", program, cores, mesh, field, load == "watched", explain)
-                    found.append((bare["step_ms"], 100 * (stretch(it) / stretch(bare) - 1), 1e3 * it["inside_ms"]))
-            for load, found in results.items():
-                spans = [
-                    f"{statistics.median(it):.1f} ({min(it):.1f} to {max(it):.1f})" for it in zip(*found, strict=True)
-                ]
-                print("{}, {}: bare step {} ms, added {} %, in the library {} us a step".format(name, load, *spans))
+            words = [*build, "-O2", *flags.compiler_flags(), *flags.linker_flags(), "-o", "boxes"]
+            subprocess.run(words, cwd=folder, check=True)
+            program = ["taskset", "-c", str(first), f"{folder}/boxes", boxes, step_ms, seconds]
+            unsteered = subprocess.check_output(program, text=True).strip()
+            quiet, loaded = [steered(f"{folder}/run{it}", program, it) for it in (False, True)]
+            print(f"{name}, {boxes} boxes: unsteered {unsteered}, quiet {quiet}, loaded {loaded} us a step", flush=True)
 
 
 if __name__ == "__main__":
