@@ -7,20 +7,21 @@ typedef PyObject *NewFromDescr(PyObject *, PyObject *, int, const void *, const 
 
 PyObject *py_views(PyObject *module, PyObject *args) {
     PyObject *capsule, *type, *dtype;
-    Py_buffer starts, shapes;
-    if (!PyArg_ParseTuple(args, "OOOy*y*", &capsule, &type, &dtype, &starts, &shapes)) return NULL;
+    Py_buffer starts, shapes, strides;
+    if (!PyArg_ParseTuple(args, "OOOy*y*z*", &capsule, &type, &dtype, &starts, &shapes, &strides)) return NULL;
     void **table = PyCapsule_GetPointer(capsule, NULL);
     Py_ssize_t count = starts.len / 8, dim = count ? shapes.len / 8 / count : 0;
     PyObject *list = table ? PyList_New(count) : NULL;
     for (Py_ssize_t at = 0; list && at < count; at++) {
         const int64_t *shape = (const int64_t *)shapes.buf + at * dim;
+        const int64_t *steps = strides.buf ? (const int64_t *)strides.buf + at * dim : NULL;
         void *start = ((void **)starts.buf)[at];
         PyObject *view =
-            ((NewFromDescr *)table[NEW_FROM_DESCR])(type, Py_NewRef(dtype), dim, shape, NULL, start, WRITEABLE, NULL);
+            ((NewFromDescr *)table[NEW_FROM_DESCR])(type, Py_NewRef(dtype), dim, shape, steps, start, WRITEABLE, NULL);
         PyList_SET_ITEM(list, at, view);
         if (!view) Py_CLEAR(list);
     }
-    PyBuffer_Release(&starts), PyBuffer_Release(&shapes);
+    PyBuffer_Release(&starts), PyBuffer_Release(&shapes), PyBuffer_Release(&strides);
     return list;
 }
 

@@ -33,8 +33,10 @@ def extent(lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: _ByAxis, /) 
 def pack(to: np.ndarray, patches: list[Any], rows: np.ndarray, ghosts: tuple[int, ...], /) -> None:
     """Copy these rows of a list end to end, without their ghosts and with x fastest. They must fill `to`."""
 
-def views(table: object, ndarray: type, dtype: np.dtype, starts: np.ndarray, shapes: np.ndarray, /) -> list[np.ndarray]:
-    """An array in C order at each address, none of which may be 0. `table` is the capsule of NumPy's functions."""
+def views(
+    table: object, ndarray: type, dtype: np.dtype, starts: np.ndarray, shapes: np.ndarray, strides: np.ndarray | None, /
+) -> list[np.ndarray]:
+    """An array at each address, none of which may be 0. `table` is the capsule of NumPy's functions."""
 
 def patches_fit(
     patches: list[Any], kind: type, dtype: np.dtype, lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: _ByAxis, /

@@ -154,6 +154,9 @@ class Arrays:
                 return self._whole(field, last)
             if (rows["form"] == POINTER).all():
                 return self._pointed_to(field, rows["address"][-self.count :], last)
+            if self._is_each_in_turn(field, rows):
+                shapes, strides = (rows[name][:, : last["size"]].copy() for name in ("shape", "strides"))
+                return self._allocations.views(rows["address"], dtype_of(last["type"]), shapes, strides)
             patches: list[Any] = [None] * len(self._sizes(field))
             for row in rows[rows["patch"] != WHOLE]:
                 array = self._patch(field, row)
@@ -161,6 +164,14 @@ class Arrays:
             return _complete(patches)
         except UsageError as error:
             raise Unusable(f"can't be bound: {error}") from None
+
+    def _is_each_in_turn(self, field: str, rows: np.ndarray) -> bool:
+        """Whether they give every patch once, in order and with its own shape, as a Fortran loop does."""
+        sizes = self._sizes(field)[:, -self._owner.spec.axes :]
+        axes = sizes.shape[1]
+        is_alike = (rows["form"] == STRIDED) & (rows["size"] == axes) & (rows["type"] == rows["type"][0])
+        in_turn = np.array_equal(rows["patch"], np.arange(self.count))
+        return bool(in_turn and is_alike.all() and (rows["shape"][:, :axes] == sizes).all())
 
     def _check_stored(self, field: str) -> None:
         if field not in (owner := self._owner).stored:
@@ -210,7 +221,7 @@ class Arrays:
         return self._split(field, self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, None, "it"))
 
     def _pointed_to(self, field: str, starts: np.ndarray, row: np.void) -> list[np.ndarray]:
-        return self._allocations.views(starts, dtype_of(row["type"]), self._sizes(field), "it")
+        return self._allocations.views(starts, dtype_of(row["type"]), self._sizes(field))
 
     def _strided(self, row: np.void) -> np.ndarray:
         if not 1 <= (axes := row["size"]) <= AXES_MAX:

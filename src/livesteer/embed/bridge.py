@@ -14,7 +14,7 @@ import numpy as np
 
 from livesteer.embed import declarations, unsteered
 from livesteer.embed.arrays import ROW, Arrays
-from livesteer.embed.comm import CompiledComm, Reduce
+from livesteer.embed.comm import CompiledComm
 from livesteer.embed.memory import Allocations, array_at, dtype_of, present
 from livesteer.model.errors import SteeringError, UsageError
 from livesteer.model.params import offer
@@ -49,11 +49,10 @@ class _Call(NamedTuple):
 
 
 class Bridge:
-    def __init__(self, call_back: int, message: int, spent_s: int, reduce: Reduce, ask: Callable[..., Any]) -> None:
+    def __init__(self, call_back: int, message: int, spent_s: int, *functions: Callable[..., Any]) -> None:
         """The first three are addresses in the shim, and the others are its functions."""
         self._spent_s = c_double.from_address(spent_s)
-        self._reduce = reduce
-        self._ask = ask
+        self._reduce, self._ask, self._propose = functions
         self._call_back, self._message = ctypes.CFUNCTYPE(c_int64, c_void_p, c_void_p)(call_back), message
         self._steering: Steering | None = None
         self._objects: dict[str, Steerable] = {}
@@ -99,18 +98,14 @@ class Bridge:
             if address:
                 c_int64.from_address(address).value = getattr(self._run, name)
 
-    def end_step(self, step: int, time: float, last: int, proposal: int, address: int, count: int) -> bool:
-        """True if it has effects. `proposal` is the shim's callback that has the solver fill in its values."""
-        values = array_at(address, float, (count if proposal else 0,), "values")
-
-        def propose() -> np.ndarray:
-            self._run_callback(proposal, 0)
-            return values
-
+    def end_step(self, step: int, time: float, last: int, address: int, count: int) -> bool:
+        """True if it has effects. The minima go to `address`. A solver with no reduction has a `count` of -1."""
         self._effects = NOTHING
-        least, self._effects = self._run.end_step(step, time, propose if proposal else None, last=bool(last))
-        if proposal:
-            values[...] = least
+        least, self._effects = self._run.end_step(step, time, self._propose if count >= 0 else None, last=bool(last))
+        if count == 1:
+            c_double.from_address(address).value = least
+        elif count > 1:
+            array_at(address, float, (count,), "values")[...] = least
         return bool(self._effects)
 
     def on_access(self, update: int, data: int) -> None:

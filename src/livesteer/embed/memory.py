@@ -69,13 +69,16 @@ class Allocations:
                 return self._arrays[start], address - start
         return None
 
-    def views(self, starts: np.ndarray, dtype: np.dtype, shapes: np.ndarray, what: str) -> list[np.ndarray]:
-        """Many arrays in C order, each with a row of `shapes`. A regrid may make thousands."""
+    def views(
+        self, starts: np.ndarray, dtype: np.dtype, shapes: np.ndarray, strides: np.ndarray | None = None
+    ) -> list[np.ndarray]:
+        """Many arrays, each with a row of `shapes`, and of `strides` unless in C order. A regrid may make thousands."""
         if self._starts or not len(starts):
-            pairs = zip(starts.tolist(), shapes.tolist(), strict=True)
-            return [self.view(start, dtype, shape, None, what) for start, shape in pairs]
-        present(int(starts.all()), f"a patch of {what}")
-        return _native.views(_NUMPY, np.ndarray, dtype, np.ascontiguousarray(starts), shapes)
+            steps = [None] * len(shapes) if strides is None else strides.tolist()
+            places = zip(starts.tolist(), shapes.tolist(), steps, strict=True)
+            return [self.view(start, dtype, shape, step, "it") for start, shape, step in places]
+        present(int(starts.all()), "a patch of it")
+        return _native.views(_NUMPY, np.ndarray, dtype, np.ascontiguousarray(starts), shapes, strides)
 
     def view(
         self, address: int, dtype: np.dtype, shape: Sequence[int], strides: Sequence[int] | None, what: str

@@ -124,6 +124,19 @@ static PyObject *ask(PyObject *module, PyObject *args) {
     return answer;
 }
 
+static struct proposal { livesteer_proposer function; void *data; double *values; size_t count; } proposal;
+
+static int64_t run_proposal(void *unused) { return proposal.function(proposal.data, proposal.values); }
+
+/* propose() runs the function that livesteer_end_step was given, and gives its value, or a list unless there is one. */
+static PyObject *propose(PyObject *module, PyObject *unused) {
+    if (call_back(run_proposal, NULL) < 0) return PY(PyErr_Format)(PY(PyExc_RuntimeError), "the proposal failed: %s", message);
+    if (proposal.count == 1) return PY(PyFloat_FromDouble)(*proposal.values);
+    PyObject *list = PY(PyList_New)((Py_ssize_t)proposal.count);
+    for (size_t at = 0; list && at < proposal.count; at++) PY(PyList_SetItem)(list, at, PY(PyFloat_FromDouble)(proposal.values[at]));
+    return list;
+}
+
 /* reduce(function, data, values) calls one of a communicator's reductions, and gives its code. ctypes takes far longer. */
 static PyObject *reduce(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     if (count != 3) return PY(PyErr_Format)(PY(PyExc_TypeError), "reduce takes three arguments");
@@ -196,10 +209,11 @@ static int load_bridge(void) {
     PyGILState_STATE lock = PY(PyGILState_Ensure)();
     PyObject *module = PY(PyImport_ImportModule)("livesteer.embed.start");
     static PyMethodDef reducing = {"reduce", (PyCFunction)(void (*)(void))reduce, METH_FASTCALL, NULL};
-    static PyMethodDef binding = {"ask", ask, METH_VARARGS, NULL};
+    static PyMethodDef binding = {"ask", ask, METH_VARARGS, NULL}, proposing = {"propose", propose, METH_NOARGS, NULL};
     if (module)
-        bridge = PY(PyObject_CallMethod)(module, "start", "iiKKKNN", INTERFACE, is_ours, AT(call_back), AT(message),
-                                     AT(&spent_s), PY(PyCFunction_NewEx)(&reducing, NULL, NULL), PY(PyCFunction_NewEx)(&binding, NULL, NULL));
+        bridge = PY(PyObject_CallMethod)(module, "start", "iiKKKNNN", INTERFACE, is_ours, AT(call_back), AT(message),
+                                     AT(&spent_s), PY(PyCFunction_NewEx)(&reducing, NULL, NULL),
+                                         PY(PyCFunction_NewEx)(&binding, NULL, NULL), PY(PyCFunction_NewEx)(&proposing, NULL, NULL));
     int code = bridge ? LIVESTEER_OK : take_exception();
     PY(Py_DecRef)(module);
     PY(PyGILState_Release)(lock);
@@ -343,17 +357,12 @@ int livesteer_progress(int64_t *step, int64_t *index) {
     return call("progress", "(KK)", AT(step), AT(index));
 }
 
-static struct proposal { livesteer_proposer function; void *data; double *values; } proposal;
-
-static int64_t run_proposal(void *unused) { return proposal.function(proposal.data, proposal.values); }
-
 int livesteer_end_step(int64_t step, double time, bool last, livesteer_proposer propose, void *data, double *values,
                        size_t count) {
     if (propose && count && !values) return misuse("values is a null pointer");
-    proposal = (struct proposal){propose, data, values};
+    proposal = (struct proposal){propose, data, values, count};
     if (!unsteered.is_on)
-        return noting_effects(collective("end_step", "(LdiKKK)", (long long)step, time, last, AT(propose ? run_proposal : NULL),
-                                         AT(values), SIZE(count)));
+        return noting_effects(collective("end_step", "(LdiKL)", (long long)step, time, last, AT(values), propose ? (long long)count : -1));
     if (propose && call_back(run_proposal, NULL) < 0) return livesteer_fail(*message ? message : "propose failed");
     int code = propose ? reduce_unsteered(values, count, &last) : LIVESTEER_OK;
     unsteered.step = step, has_effects = last;

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
+from operator import is_
 from time import monotonic
 from types import FunctionType
 from typing import Any, Protocol
@@ -239,7 +240,7 @@ def is_same(values: Any, other: Any) -> bool:
             values, other = values.squeeze(), other.squeeze()
         return _place(values) == _place(other)
     lists = isinstance(values, Sequence) and isinstance(other, Sequence) and len(values) == len(other)
-    return lists and all(map(is_same, values, other))
+    return lists and (all(map(is_, values, other)) or all(map(is_same, values, other)))
 
 
 def _place(array: np.ndarray) -> Hashable:

@@ -30,8 +30,9 @@ class Editor:
             buffers = [buffer] if buffer else []
             reach = [buffer.lent if buffer else values]
         else:
-            buffers = [it for it in dict.fromkeys(map(self._pool.find, _arrays(values))) if it]
-            reach = [*_arrays(values), *[it.lent for it in buffers]]
+            arrays = _arrays(values) if self._pool.lent or any([it.unchanged for it in self._owners.values()]) else []
+            buffers = [it for it in dict.fromkeys(map(self._pool.find, arrays if self._pool.lent else ())) if it]
+            reach = [*arrays, *[it.lent for it in buffers]]
         if named := [it for it in buffers if it.first]:
             rows = range(len(values))[rows] if type(rows) is slice else rows
             self._free(named, values, _as_rows(rows) if type(values) is np.ndarray else None)
