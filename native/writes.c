@@ -2,12 +2,14 @@
  * The rules are in livesteer/commands. */
 #include "kernels.h"
 
-enum { READ, SET, ADD };
+enum { READ, SET, ADD, SAVE, RESTORE };
 
 typedef struct {
     int action;
     double value, least, most;
     bool unordered;
+    char *kept; /* the cells end to end, x fastest, that SAVE fills and RESTORE reads */
+    Py_ssize_t kept_bytes;
 } Sweep;
 
 #define AHEAD_BYTES 2048 /* The processor's own prefetching stops at each page's end. */
@@ -65,13 +67,21 @@ INLINE void change_line(int action, Kind kind, char *line, Py_ssize_t count, Py_
     for (; count > 0; count--, line += stride) change(action, kind, line, value);
 }
 
+INLINE void copy_line(Sweep *sweep, size_t size, char *line, Py_ssize_t count, Py_ssize_t stride) {
+    if (stride == (Py_ssize_t)size) size *= count, count = 1;
+    for (; count > 0; count--, line += stride, sweep->kept += size)
+        sweep->action == SAVE ? memcpy(sweep->kept, line, size) : memcpy(line, sweep->kept, size);
+}
+
 INLINE void sweep_cells(Sweep *sweep, Kind kind, char *line, Py_ssize_t count, Py_ssize_t stride) {
     if (sweep->action == READ)
         read_line(sweep, kind, line, count, stride);
     else if (sweep->action == SET)
         change_line(SET, kind, line, count, stride, sweep->value);
-    else
+    else if (sweep->action == ADD)
         change_line(ADD, kind, line, count, stride, sweep->value);
+    else
+        copy_line(sweep, kind == F8 ? 8 : 4, line, count, stride);
 }
 
 /* Each call is compiled for its own constants. */
@@ -91,7 +101,7 @@ static int misfit(void) {
 static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const Cut *cut, int dim, const int64_t *ghosts) {
     const Py_buffer *view = &array->view;
     if (array->kind > F4 || view->ndim != dim + (row >= 0) || row >= view->shape[0]) return misfit();
-    if (view->readonly && sweep->action != READ) return usage_error("a field's array is read-only");
+    if (view->readonly && sweep->action != READ && sweep->action != SAVE) return usage_error("a field's array is read-only");
     char *corner = (char *)view->buf + most(row, 0) * view->strides[0];
     Py_ssize_t count[3] = {1, 1, 1}, stride[3] = {0};
     for (int axis = 0; axis < dim; axis++) {
@@ -100,13 +110,16 @@ static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const Cut 
         count[axis] = end - first, stride[axis] = view->strides[view->ndim - 1 - axis];
         corner += first * stride[axis];
     }
+    bool copies = sweep->action >= SAVE; /* They keep their order, since the field may move to another array. */
+    if (copies && (sweep->kept_bytes -= count[0] * count[1] * count[2] * view->itemsize) < 0) return misfit();
     for (int axis = 1; axis < dim; axis++) /* Lines run along the axis that is closest in memory. */
-        if (labs(stride[axis]) < labs(stride[0])) {
+        if (!copies && labs(stride[axis]) < labs(stride[0])) {
             Py_ssize_t its_count = count[axis], its_stride = stride[axis];
             count[axis] = count[0], stride[axis] = stride[0], count[0] = its_count, stride[0] = its_stride;
         }
     for (int axis = 1; axis < dim; axis++) /* Those that lie end to end are one. */
-        if (stride[axis] == count[0] * stride[0]) count[0] *= count[axis], count[axis] = 1;
+        if (stride[axis] == count[0] * stride[0] && (axis == 1 || count[1] == 1))
+            count[0] *= count[axis], count[axis] = 1;
     for (Py_ssize_t z = 0; z < count[2]; z++)
         for (Py_ssize_t y = 0; y < count[1]; y++)
             sweep_line(sweep, array->kind, corner + z * stride[2] + y * stride[1], count[0], stride[0]);
@@ -133,17 +146,33 @@ static int sweep_patches(Sweep *sweep, PyObject *storage, Array *array, const Ar
     return 0;
 }
 
-/* It changes the solver's state, so it is not shielded from the solver's rounding. */
+static Py_ssize_t count_cells(const Cut *cuts, Py_ssize_t count) {
+    Py_ssize_t total = 0;
+    for (Py_ssize_t at = 0; at < count; at++) {
+        Cut cut = LOAD(Cut, cuts + at);
+        Py_ssize_t cells = 1;
+        for (int axis = 0; axis < 3; axis++) cells *= most(cut.cells[axis][1] - cut.cells[axis][0], 1);
+        total += cells;
+    }
+    return total;
+}
+
+/* It changes the solver's state, so it is not shielded from the solver's rounding. SAVE's value is a cell's size. */
 PyObject *py_sweep(PyObject *module, PyObject *args) {
     PyObject *storage, *given, *cuts;
     Sweep sweep = {.least = INFINITY, .most = -INFINITY};
     Array rows = {0}, array = {0};
     int64_t ghosts[3];
-    if (!PyArg_ParseTuple(args, "OOO!O&id", &storage, &given, &PyBytes_Type, &cuts, by_axis, ghosts, &sweep.action,
-                          &sweep.value) ||
-        array_open_as(&rows, given, I8, 1, PyBytes_GET_SIZE(cuts) / sizeof(Cut)))
+    PyObject *kept = NULL;
+    if (!PyArg_ParseTuple(args, "OOO!O&id|Y", &storage, &given, &PyBytes_Type, &cuts, by_axis, ghosts, &sweep.action,
+                          &sweep.value, &kept))
         return NULL;
-    int failed = sweep_patches(&sweep, storage, &array, &rows, (const Cut *)PyBytes_AS_STRING(cuts), ghosts);
+    const Cut *first = (const Cut *)PyBytes_AS_STRING(cuts);
+    Py_ssize_t count = PyBytes_GET_SIZE(cuts) / sizeof(Cut);
+    if (kept && sweep.action == SAVE && PyByteArray_Resize(kept, count_cells(first, count) * sweep.value)) return NULL;
+    if (kept) sweep.kept = PyByteArray_AS_STRING(kept), sweep.kept_bytes = PyByteArray_GET_SIZE(kept);
+    if (array_open_as(&rows, given, I8, 1, count)) return NULL;
+    int failed = sweep_patches(&sweep, storage, &array, &rows, first, ghosts);
     PyBuffer_Release(&rows.view), PyBuffer_Release(&array.view);
     if (sweep.unordered) sweep.least = sweep.most = NAN;
     return failed ? NULL : Py_BuildValue("dd", sweep.least, sweep.most);
