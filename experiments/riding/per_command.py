@@ -1,6 +1,6 @@
 """The CPU time that one rank spends on each built-in write of a step, with caches that the step has emptied.
 
-    python -m experiments.riding.per_command [--profile]
+python -m experiments.riding.per_command [--profile]
 """
 
 import cProfile

@@ -37,17 +37,19 @@ class Basin(Toy):
     def declare(self):
         super().declare()
         steering, self.part = self.steering, WIDTH // len(self.job.ranks)
-        self.depth, self.marks = np.zeros((2, self.part)), 0
+        self.depth, self.silt, self.marks = np.zeros((2, self.part)), np.zeros((2, self.part)), 0
         self.trace, self.taken, self.asked, self.updated = {}, {}, {}, []
         if self.job.resume:
             before = next(it for it in self.job.world.jobs if self.job.resume in it.checkpoints)
-            self.dt, self.depth[...], self.marks, _ = before.ranks[self.rank].trace[self.step]
+            self.dt, self.depth[...], self.marks, _, self.silt[...] = before.ranks[self.rank].trace[self.step]
         else:
             self.dt = 0.0
         fields = {"depth": Field(low=-50, high=50, effects=("dt",)), "bed": Field(effects=("ground",))}
+        fields |= {name: Field(writable=True) for name in ("silt", "alias")}  # The second is the depth, undeclared.
         self.mud = mud = steering.mesh("mud", domain=WHOLE, cells=(WIDTH, 2), fields=fields)
         bed = np.zeros((2, self.part))
         mud["depth"], mud["bed"], mud.on_edit = lambda: self.depth, lambda: bed, self._note_edit
+        mud["silt"], mud["alias"] = lambda: self.silt, lambda: self.depth[...]
         self.knobs = steering.parameters("knobs", gain=Param(1.0))
         self.queue = mud.request(self._check_mark, name="mark")
         mud.command(self._dig, name="dig", cost_s=0.0)
@@ -88,6 +90,7 @@ class Basin(Toy):
     def _propose(self):
         self.asked[self.step] = self.asked.get(self.step, 0) + 1
         self._show()
+        self.seen = self.silt.sum()
         return self.own_dt()
 
     def _advance(self):
@@ -108,7 +111,8 @@ class Basin(Toy):
             steering.publish(step, step / 10)
         self._take_marks()
         self.taken[step] = self.comm.calls - calls
-        self.trace[step] = self.dt, self.depth.copy(), self.marks, self.own_dt()
+        self.trace[step] = self.dt, self.depth.copy(), self.marks, self.own_dt(), self.silt.copy()
+        assert self.seen == self.silt.sum()  # The last proposal has seen the state that stands.
         if step and not step % shape.checkpoint_every:
             self._checkpoint(self.job.checkpoints)
 
@@ -177,6 +181,46 @@ def test_a_handler_or_a_reaction_takes_one_collective_which_carries_the_dt(basin
     outcomes, added = together(world, user, add(1), own("mark"), call)
     assert [it.status for it in outcomes] == ["applied"] * 3 and added == 1
     assert {it.asked[outcomes[-1].step] for it in world.job.ranks} == {2 if call[1] == "mark" else 1}
+
+
+@pytest.mark.parametrize(("field", "steps"), [("silt", 1), ("alias", 2), ("depth", 2)])
+def test_a_write_waits_a_second_step_only_if_it_changes_the_dt(basin, field, steps):
+    world, user = basin(step_s=0.3, unevenness=0.0)
+    world.run(3)
+    rank = world.job.ranks[0]
+    world.until(lambda: len(rank.trace) == 20, "the run is stuck")
+    ended = steer(user, "mud", "add", field=field, value=5, region=RIGHT)
+    assert ended.step == 19 + steps and {rank.taken[20], rank.taken[ended.step]} == {1}
+    check_every_dt(world.job)
+
+
+def test_a_write_that_only_some_ranks_had_is_taken_back_and_applies_once_at_the_next_step(basin):
+    world, user = basin(step_s=0.3, unevenness=0.0)
+    world.run(3)
+    late = world.job.ranks[0]
+    world.until(lambda: len(late.trace) == 20, "the run is stuck")
+    thaw = world.freeze("rank0")
+    world.run(0.5)  # The others have voted.
+    ticket = user.call(lambda run: run["mud"].add("silt", 5))
+    world.run(0.1)
+    thaw()
+    assert user.call(lambda run: ticket.wait()).step == 21 and late.asked[20] == 3
+    assert {(it.trace[20][4].max(), it.trace[21][4].min(), it.taken[20]) for it in world.job.ranks} == {(0, 5, 1)}
+
+
+def test_ranks_are_not_taken_to_differ_in_a_parameter_that_only_some_have_set_ahead(basin):
+    world, user = basin(step_s=0.6, unevenness=0.0)
+    world.run(5)
+    late = world.job.ranks[0]
+    for gain in range(2, 6):
+        world.until(lambda seen=len(late.trace): len(late.trace) > seen, "the run is stuck")
+        thaw = world.freeze("rank0")
+        world.run(0.7)
+        user.call(lambda run, gain=gain: run["knobs"].set(gain=float(gain)))
+        world.run(0.05)
+        thaw()
+        world.run(1)
+    assert max(late.asked.values()) == 3 and {late.taken[it] for it in late.taken if it > 5} == {1}
 
 
 def test_writes_after_a_handler_ride_in_the_next_step(basin):
@@ -302,6 +346,7 @@ def _draw_call(random):
         [add(random.uniform(-30, 30), region)] * 6
         + [("mud", "set", {"field": "depth", "value": random.uniform(-9, 9), "region": region})] * 2
         + [("knobs", "set", {"gain": random.uniform(0, 9)}), add(1, region, "bed")]
+        + [add(random.uniform(-9, 9), region, name) for name in ("silt", "silt", "silt", "alias")]
         + [own("mark", region, bad_rank=bad_rank, now=random.random() < 0.2)] * 2
         + [own("dig", region, bad_rank=bad_rank), own("dig_checked", region, bad_rank=bad_rank)]
     )

@@ -5,7 +5,8 @@ questions to answer (`due.py`). `apply` runs the commands, and `publish` has the
 
 `end_step` puts `vote_first` before those two. That runs the commands which an earlier ballot has found on all ranks,
 and then asks the solver for its proposal. So one reduction carries the ballot, the commands' outcomes, and a dt that
-has seen them.
+has seen them. Newer commands then run *ahead*, in case all ranks turn out to hold them. That spares them a step's wait.
+They stand only if they have left every rank's proposal as it was, so the dt is right whether or not they do.
 
 Most boundaries have no commands, no declarations to compare and no accounts to show. They only note their step, and
 answer questions or keep a frame if that is due. The others are *full*. Where steps are too short to pay for a ballot
@@ -29,6 +30,7 @@ from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, BALLOTS
 from livesteer.frames.writer import FrameWriter
+from livesteer.model.entries import Command
 from livesteer.rank.boundary import parting
 from livesteer.rank.boundary.accounts import Accounts
 from livesteer.rank.boundary.due import Due, Frame, Situation, are_answers_due, decide, is_frame_due, may_meet
@@ -50,6 +52,9 @@ from livesteer.tracks.shares import Shelf
 
 _NONE, _FRESH, _LASTING = Frame
 _BATCH_S = 1.0  # A batch of handlers ends once it has taken the budget of so many seconds.
+# Commands run ahead only in steps of so many seconds or more, up to this number, and while the proposals that they need
+# take no more than this share of the step.
+_AHEAD_FROM_S, _AHEAD_MAX, _AHEAD_SHARE = 0.05, 64, 0.005
 _TIMED_STEPS = 8  # The solver's proposal is timed once in so many steps that have no commands.
 
 
@@ -57,6 +62,7 @@ class Boundary:
     """Its `_situation` holds what is due. The solver's phase is in `Commands`, and what is shown in the `Presenter`."""
 
     __slots__ = (
+        *("_ahead", "_asking_s"),
         *("_agreed", "_attempt", "_bindings", "_comm", "_commanding", "_commands", "_duties", "_effects", "_first_s"),
         *("_effects_s", "_is_full", "_ledger", "_may_fall_due", "_objects", "_proposed_words", "_publisher"),
         *("_reduces", "_rhythm", "_sensor", "_settled", "_situation", "_skips", "_untimed", "_voted", "_voter"),
@@ -104,6 +110,8 @@ class Boundary:
         self._voted = False  # True if a ballot has been counted since then.
         self._reduces = False  # True if the last boundary had one.
         self._proposed_words: int | None = None  # If that was in `end_step`, its proposal had so many words.
+        self._ahead = 0  # The next may have so many commands that run ahead.
+        self._asking_s = 0.0, 0.0  # The proposal has taken so long here, the last two times that it was timed.
         self._skips = 0  # So many boundaries come before the next with a ballot.
 
         # These spare most boundaries the work of finding that nothing is due.
@@ -147,21 +155,24 @@ class Boundary:
         """The part of `end_step` that comes before `apply`. True if any rank has given `last`. Collective."""
         situation = self._situation
         situation.is_chosen = True
+        self._first_s = 0.0
         waiting = self._count_waiting()
         votes, is_final = self._run_first() if waiting else ([], True)
         # The solver is not asked between a command and its handler or reaction. The meeting after those carries it.
         words = self._ask(proposal, bool(votes)) if is_final else [0.0] * (self._proposed_words or 0)
         self._proposed_words = proposal.width = len(words)
-        riders = [*words, *votes, *[STOPPED] * (waiting - len(votes))] if waiting else words
+        if is_final and self._ahead and len(votes) == waiting < COMMANDS_MAX and self._voter.take_in():
+            votes += self._run_ahead(proposal, words)
+        riders = [*words, *votes, *[STOPPED] * (waiting + self._ahead - len(votes)), -min(self._asking_s)]
         is_last = self.agree(-float(last), step, riders) < 0
         self.looking.is_reopened = False
         proposal.least = riders[: proposal.width] if is_final else None
         if votes:
-            self._sensor.begin()
-            with self._bindings:
-                if not self._commands.tentative.count(riders[proposal.width :]):
-                    proposal.least = None
-            self._first_s += self._sensor.end(COMMANDS)
+            self._count_first(proposal, riders[proposal.width : -1])
+        step_s = self._rhythm.step_s
+        self._ahead = (
+            min(int(_AHEAD_SHARE * step_s / (1e-9 - riders[-1])), _AHEAD_MAX) if step_s >= _AHEAD_FROM_S else 0
+        )
         return is_last
 
     def propose_again(self, proposal: Proposal) -> None:
@@ -323,7 +334,7 @@ class Boundary:
         voter = self._voter
         if vote != parting.SAVING:
             voter.finish()
-        riders = 0 if self._proposed_words is None else self._proposed_words + self._count_waiting()
+        riders = 0 if self._proposed_words is None else self._proposed_words + self._count_waiting() + self._ahead + 1
         alone = not (self._reduces or voter.under_way)
         return voter.part(vote, self._reduces and self._skips > 0, alone, riders, value)
 
@@ -403,7 +414,9 @@ class Boundary:
         if not is_commanded and self._situation.steps % _TIMED_STEPS:
             return proposal.ask()
         self._effects.begin(is_commanded, sampled=True)
+        began_s = clock.held_s()
         words = proposal.ask()
+        self._asking_s = self._asking_s[1], clock.held_s() - began_s
         self._effects_s = self._effects.end()
         return words
 
@@ -413,22 +426,50 @@ class Boundary:
         Returns their votes, and False if the last of them has a handler or a reaction.
         """
         commands = self._commands
-        presenter = self.presenter
         situation = self._survey()
-        presenter.take_outside_time(COMMANDS)
-        self._sensor.begin()
+        self._begin_first()
         first, situation.due.last = commands.choose(situation.frontier, may_meet(situation, self._rhythm))
         self._commanding |= situation.due.last > situation.applied
+        return self._end_first(first), not (first and commands.runs_solver(first[-1]))
+
+    def _run_ahead(self, proposal: Proposal, words: list[float]) -> list[float]:
+        """Returns the votes of entries that this rank holds, and that no ballot has found on all."""
+        self._begin_first()
+        ahead = self._commands.choose_ahead(self._voter.ballot.frontier, self._ahead)
+        return self._end_first(ahead, lambda: self._bindings.unheld(proposal.ask) == words)
+
+    def _begin_first(self) -> None:
+        self.presenter.take_outside_time(COMMANDS)
+        self._sensor.begin()
+        self._voter.note_parameters()
+
+    def _end_first(self, commands: list[Command], is_harmless: Callable[[], bool] | None = None) -> list[float]:
+        presenter = self.presenter
         votes = []
-        if first:
+        if commands:
             presenter.words[ANSWERING] = AT_COMMANDS
             presenter.update_objects()
             with self._bindings:
-                votes = commands.run_tentatively(first)
+                votes = self._commands.run_tentatively(commands, is_harmless)
             presenter.words[ANSWERING] = 0
             presenter.forget_outside_time()
-        self._first_s = self._sensor.end(COMMANDS)
-        return votes, not (first and commands.runs_solver(first[-1]))
+        self._first_s += self._sensor.end(COMMANDS)
+        return votes
+
+    def _count_first(self, proposal: Proposal, votes: list[float]) -> None:
+        """After the reduction, keep the commands that all ranks have run."""
+        tentative = self._commands.tentative
+        due = self._situation.due
+        self._sensor.begin()
+        with self._bindings:
+            is_whole, is_unchanged = tentative.count(votes, self._voter.ballot.frontier)
+        if not is_whole:
+            proposal.least = None
+        elif proposal.least and not is_unchanged:  # What the solver derives in it must not keep a write that is gone.
+            self._bindings.unheld(proposal.ask)
+        due.last = max(due.last, self._ledger.applied + len(tentative.passed))
+        self._commanding |= bool(tentative.passed)
+        self._first_s += self._sensor.end(COMMANDS)
 
     def _work(self, step: int, time: float | None) -> frozenset[str]:
         """The part of a full boundary that is in `apply`."""

@@ -73,7 +73,7 @@ class Voter(Votes):
     __slots__ = (
         *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger", "_likeness"),
         *("_longest", "_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
-        *("_start", "_met_at", "_steps_left", "_take_at", "_words", "_writer"),
+        *("_start", "_met_at", "_noted", "_steps_left", "_take_at", "_words", "_writer"),
         *("ballot", "compare_due", "parted", "settled", "under_way", "votes"),
     )
 
@@ -104,6 +104,7 @@ class Voter(Votes):
         self._gateways = gateways
         self.ballot = Ballot(commands.ledger, comm)
         self._likeness = Likeness(comm, report)
+        self._noted: tuple[float, float] | None = None
         self.persistent = inf
         self._shown_step = -1
 
@@ -154,6 +155,17 @@ class Voter(Votes):
             shared = [node.ints[CALLS:], node.ints[WARY:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
             shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
         self.watch(self._sensor, (self._words, *own, *shared))
+
+    def take_in(self) -> bool:
+        """Take the entries that the agent has staged. True if this rank then holds any beyond the frontier."""
+        if self._writer and self._writer.mailbox.ints[STAGED] > self._have:
+            self._take_staged()
+        return self._ledger.have > self.ballot.frontier
+
+    def note_parameters(self) -> None:
+        """Call it before commands run tentatively. Ranks that then differ until the vote must not be said to."""
+        if self._called and not self._noted:
+            self._noted = self._likeness.cast(self._parameters())
 
     def has_published(self, step: int) -> bool:
         return step == self._shown_step
@@ -298,7 +310,8 @@ class Voter(Votes):
         if self._called:
             _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self._node, self.cramped))
             self._calls = self._accounts.calls
-            _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
+            _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._noted or self._likeness.cast(self._parameters()))
+            self._noted = None
         _TOPICS.pack_into(self._news, 0, -commanded, -self._objects.changed)
 
     def _count_news(self, in_step: bool) -> None:

@@ -20,7 +20,7 @@ from collections import deque
 from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import nullcontext
 from functools import partial
-from itertools import islice
+from itertools import islice, takewhile
 from typing import Any
 
 import numpy as np
@@ -255,8 +255,7 @@ class Commands:
         applied = self.ledger.applied
         if self._attempt > 1:
             self._firings.find(ready)
-        comes_first = self._plans.running or self._firings.waiting or self._old_timed or self._inherited
-        if comes_first or self._outcomes.diverged or self.timeline.step > self._repeats.closing_step:
+        if not self._may_run_first():
             return [], ready if may_meet else applied
         first = self._sharing_a_vote(ready)
         if not may_meet and first and self.runs_solver(first[-1]):
@@ -270,19 +269,26 @@ class Commands:
             last = meeting[-1] if meeting else last if first else ready
         return first, last
 
+    def choose_ahead(self, ready: int, count: int) -> list[Command]:
+        """Up to so many of this rank's entries after `ready`. One that is declared to have effects would be in vain."""
+        if self._repeats.steps or not self._may_run_first():
+            return []
+        commands = self._sharing_a_vote(min(self.ledger.have, ready + count), ready - self.ledger.applied)
+        return list(takewhile(lambda it: not self.runs_solver(it) and (it.queued or not it.effects), commands))
+
     def has_passed_up_to(self, last: int) -> bool:
         """Whether the entries up to `last` have been voted on, and need no further collective."""
         passed = self.tentative.passed
         is_all = bool(passed) and self.ledger.applied + len(passed) == last
         return is_all and passed[-1].result is not None and not self.runs_solver(passed[-1].command)
 
-    def run_tentatively(self, commands: list[Command]) -> list[float]:
+    def run_tentatively(self, commands: list[Command], is_harmless: Callable[[], bool] | None = None) -> list[float]:
         """Returns this rank's votes, for `tentative.count`."""
         was_applying, self.applying = self.applying, True
         self._outcomes.start_timing()
         try:
             may_run = was_applying or not self._due_actions()  # They come first, and this rank's time may show that.
-            return _native.without_traps(self.tentative.run, (commands, self.ledger.applied + 1, may_run))
+            return _native.without_traps(self.tentative.run, (commands, self.ledger.applied, may_run, is_harmless))
         finally:
             self.applying = was_applying
 
@@ -613,9 +619,14 @@ class Commands:
             return True
         self.verdicts.note_change()
         self._comm.minimum(votes := np.array(self.run_tentatively(commands)))
-        return self.tentative.count(votes.tolist())
+        return self.tentative.count(votes.tolist(), self.ledger.have)[0]
 
-    def _sharing_a_vote(self, last: int) -> list[Command]:
+    def _may_run_first(self) -> bool:
+        """False if anything but an action may have to come before this boundary's entries."""
+        comes_first = self._plans.running or self._firings.waiting or self._old_timed or self._inherited
+        return not (comes_first or self._outcomes.diverged or self.timeline.step > self._repeats.closing_step)
+
+    def _sharing_a_vote(self, last: int, passed_over: int = 0) -> list[Command]:
         """The next entries, as far as they are due and may be tried. Only the last may run a handler or a reaction."""
         repeats = self._repeats
         if repeats.steps:
@@ -623,7 +634,7 @@ class Commands:
         else:
             count = min(max(last - self.ledger.applied, 0), COMMANDS_MAX)
         commands = []
-        for entry in islice(self.ledger.pending, count):
+        for entry in islice(self.ledger.pending, passed_over, count):
             if entry.index in self.payloads.skipped or not self._applier.may_try(command := decode_command(entry.body)):
                 break
             if self._attempt > 1 and not (repeats.steps or self._is_past(repeats.held_until(entry))):

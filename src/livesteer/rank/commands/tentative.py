@@ -6,6 +6,9 @@ A request runs only its check. The list may end with a command that has a handle
 All ranks are given the same list, and each votes one word for each command. A rank that can't do one, for any reason,
 stops there. The commands before the first at which any rank stopped stand. The ranks take back the rest, and the one at
 which they stopped then runs alone (applier.py), where its failure is explained. So nothing here decides a failure.
+
+A rank may add to its list some entries that others may lack. They run *ahead*. Stopping at one of those is no failure,
+and it simply waits for the next step.
 """
 
 from __future__ import annotations
@@ -48,37 +51,52 @@ class Tentative:
         self._applier = applier
         self._failures = failures
         self._lap_s = lap_s
-        self._commands: Sequence[Command] = ()
-        self._first = 0
+        self._commands: list[Command] = []
+        self._first = 0  # The first of those has this index.
+        self._shared = 0  # So many of them are on every rank's list.
+        self._may_run = True  # False once this rank has stopped.
         self._done: deque[tuple[Tried, float]] = deque()  # Each one that this rank could take back, with its cost.
 
-    def run(self, commands: Sequence[Command], first: int, may_run: bool = True) -> list[float]:
-        """Returns this rank's votes. `first` is the index of the first command."""
-        self._commands, self._first = commands, first
+    def run(
+        self, commands: list[Command], applied: int, may_run: bool, is_harmless: Callable[[], bool] | None = None
+    ) -> list[float]:
+        """Add to the list, which begins after the entry `applied`. Returns this rank's votes.
+
+        With `is_harmless` they run ahead. It is asked after each that has changed something here.
+        """
+        if not self._commands:
+            self._first, self._shared, self._may_run = applied + 1, 0 if is_harmless else len(commands), may_run
+        first = self._first + len(self._commands)
+        self._commands += commands
         votes = [STOPPED] * len(commands)
         kept_bytes = 0
         try:
             for place, command in enumerate(commands):
-                if not may_run and (command.builtin or command.queued):  # A handler's check may communicate.
-                    continue
                 self.index = first + place
+                if not self._may_run:
+                    if not (command.builtin or command.queued):  # A handler's check may communicate.
+                        self._applier.try_out(command)
+                    continue
                 tried = self._applier.try_out(command)
-                if not may_run:
-                    break
                 self._done.append((tried, self._lap_s()))
-                if tried.result:
+                has_run = tried.result is not None and not (is_harmless and tried.originals and not is_harmless())
+                if has_run and tried.result:
                     votes[place] = _VOTES[tried.result.fate]
-                elif tried.is_checked:
+                elif tried.is_checked and not is_harmless:
                     votes[place] = _CHECKED
                 kept_bytes += tried.originals.nbytes if tried.originals else 0
-                may_run = tried.result is not None and kept_bytes < _BYTES_MAX
+                self._may_run = has_run and kept_bytes < _BYTES_MAX
         finally:
             self.index = 0
         return votes
 
-    def count(self, votes: Sequence[float]) -> bool:
-        """Take back what doesn't stand. True, on all ranks, if none can have had anything to take back."""
-        for command, vote, (tried, cost_s) in zip(self._commands, votes, self._done, strict=False):
+    def count(self, votes: Sequence[float], frontier: int) -> tuple[bool, bool]:
+        """Take back what doesn't stand. All ranks hold the same entries up to `frontier`.
+
+        Returns whether the list that all ranks share has stood whole, and whether this rank had nothing to take back.
+        """
+        commands, self._commands = self._commands[: frontier + 1 - self._first], []
+        for command, vote, (tried, cost_s) in zip(commands, votes, self._done, strict=False):
             if vote == STOPPED or vote >= _VOTES["deleted"]:
                 break
             self._applier.note_declared(command)
@@ -88,10 +106,9 @@ class Tentative:
             assert tried.result
             result = replace(tried.result, fate=FATES[int(vote)], decided=True)
             self.passed.append(Passed(command, result, tried.hand_over, cost_s))
-        self._take_back(len(self.passed))
-        if len(self.passed) < len(self._commands):
+        if not (is_whole := len(self.passed) >= self._shared):
             self.stopped_at = self._first + len(self.passed)
-        return len(self.passed) == len(self._commands)
+        return is_whole, not self._take_back(len(self.passed))
 
     def take(self) -> Passed:
         """The first of those that have passed. It can no longer be taken back."""
@@ -101,11 +118,15 @@ class Tentative:
     def take_back(self) -> None:
         """All that have not been taken."""
         self.passed.clear()
+        self._commands = []
         self._take_back(0)
 
-    def _take_back(self, kept: int) -> None:
+    def _take_back(self, kept: int) -> bool:
+        """True if anything had been written."""
+        has_written = False
         while len(self._done) > kept:
             if originals := self._done.pop()[0].originals:
+                has_written = True
                 with suppress(Exception):  # `on_edit` has already let these very rows be written.
                     originals.prepare()
                 try:
@@ -113,3 +134,4 @@ class Tentative:
                     originals.put_back_values()
                 except Exception as failure:
                     self._failures.hold(failure, spoils=True)
+        return has_written
