@@ -34,6 +34,9 @@ class Basin(Toy):
     def has_one_call(self):
         return True
 
+    def time(self):
+        return self.step / 10
+
     def declare(self):
         super().declare()
         steering, self.part = self.steering, WIDTH // len(self.job.ranks)
@@ -101,14 +104,14 @@ class Basin(Toy):
         if last:
             self.phase, self._ending_at = "ending", self.process.time()
         if self.has_one_call():
-            self.dt, effects = steering.end_step(step, step / 10, self._propose, last=last and self.rank == 1)
+            self.dt, effects = steering.end_step(step, self.time(), self._propose, last=last and self.rank == 1)
             assert ("last" in effects) == last
         else:
             self.dt = steering.agree(self._propose())
-            if steering.apply(step, step / 10, last=last):
+            if steering.apply(step, self.time(), last=last):
                 self.comm.minimum(least := np.array([self._propose()]))
                 self.dt = least.item()
-            steering.publish(step, step / 10)
+            steering.publish(step, self.time())
         self._take_marks()
         self.taken[step] = self.comm.calls - calls
         self.trace[step] = self.dt, self.depth.copy(), self.marks, self.own_dt(), self.silt.copy()
@@ -221,6 +224,28 @@ def test_ranks_are_not_taken_to_differ_in_a_parameter_that_only_some_have_set_ah
         thaw()
         world.run(1)
     assert max(late.asked.values()) == 3 and {late.taken[it] for it in late.taken if it > 5} == {1}
+
+
+@pytest.mark.parametrize("skew", [0.0, 1e-9])
+def test_a_series_takes_no_collective_while_the_ranks_have_one_time_and_replays_alike(basin, skew):
+    class Skewed(Basin):
+        may_track = True  # The ranks' checkpoints differ, as their times do.
+
+        def time(self):
+            return self.step / 10 + skew * self.rank
+
+        def has_one_call(self):
+            return not self.job.replays
+
+    world, user = basin(toy=Skewed)
+    begun = user.call(lambda run: _done(run["knobs"].follow("gain", [0, 100], [1, 99]))).step
+    _, added = together(world, user, add(3), add(1, LEFT, "silt"), own("mark"))
+    assert (added == 0) == (skew == 0) and world.job.ranks[1].knobs["gain"] > 1 + begun / 11
+    ended = steer(user, "knobs", "set", gain=2.0).step
+    world.run(1)
+    assert {it.knobs["gain"] for it in world.job.ranks} == {2}
+    check_every_dt(world.job)
+    check_same_states(world.job, world.replay(ended + 5, ranks=4))
 
 
 def test_writes_after_a_handler_ride_in_the_next_step(basin):
@@ -371,7 +396,10 @@ def test_a_storm_ends_alike_in_either_form_through_faults_resumes_and_replays(ba
         tickets = []
         for _ in range(40):
             name, command, args = _draw_call(random)
-            if random.random() < 0.1:
+            if random.random() < 0.07:
+                times = world.job.step / 10 + np.array([0, random.uniform(0.5, 3)])
+                tickets.append(await run["knobs"].follow("gain", times, [random.uniform(0, 9), 4]))
+            elif random.random() < 0.1:
                 tickets.append(await run.schedule(name, command, args, at_step=world.job.step + random.randint(3, 9)))
             else:
                 tickets.append(await run[name].command(command, **args))

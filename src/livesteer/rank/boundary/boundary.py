@@ -157,18 +157,19 @@ class Boundary:
         situation.is_chosen = True
         self._first_s = 0.0
         waiting = self._count_waiting()
+        forcing = self._force_early() if self._commands.is_forced else []
         votes, is_final = self._run_first() if waiting else ([], True)
         # The solver is not asked between a command and its handler or reaction. The meeting after those carries it.
         words = self._ask(proposal, bool(votes)) if is_final else [0.0] * (self._proposed_words or 0)
         self._proposed_words = proposal.width = len(words)
         if is_final and self._ahead and len(votes) == waiting < COMMANDS_MAX and self._voter.take_in():
             votes += self._run_ahead(proposal, words)
-        riders = [*words, *votes, *[STOPPED] * (waiting + self._ahead - len(votes)), -min(self._asking_s)]
+        riders = [*words, *votes, *[STOPPED] * (waiting + self._ahead - len(votes)), *forcing, -min(self._asking_s)]
         is_last = self.agree(-float(last), step, riders) < 0
         self.looking.is_reopened = False
         proposal.least = riders[: proposal.width] if is_final else None
-        if votes:
-            self._count_first(proposal, riders[proposal.width : -1])
+        if votes or forcing:
+            self._count_first(proposal, riders[proposal.width : -1], bool(forcing))
         step_s = self._rhythm.step_s
         self._ahead = (
             min(int(_AHEAD_SHARE * step_s / (1e-9 - riders[-1])), _AHEAD_MAX) if step_s >= _AHEAD_FROM_S else 0
@@ -185,7 +186,7 @@ class Boundary:
     def abandon_step(self) -> None:
         """When `end_step` raises. The solver may go on or take a checkpoint, so no write may stay on some ranks."""
         self._situation.is_chosen = False
-        self._commands.tentative.take_back()
+        self._commands.take_back()
 
     def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:
         """Collective."""
@@ -334,7 +335,9 @@ class Boundary:
         voter = self._voter
         if vote != parting.SAVING:
             voter.finish()
-        riders = 0 if self._proposed_words is None else self._proposed_words + self._count_waiting() + self._ahead + 1
+        riders = 0
+        if self._proposed_words is not None:
+            riders = self._proposed_words + self._count_waiting() + self._ahead + 2 * self._commands.is_forced + 1
         alone = not (self._reduces or voter.under_way)
         return voter.part(vote, self._reduces and self._skips > 0, alone, riders, value)
 
@@ -420,6 +423,12 @@ class Boundary:
         self._effects_s = self._effects.end()
         return words
 
+    def _force_early(self) -> list[float]:
+        self._begin_first()
+        votes = self._commands.force_early()
+        self._sensor.end(UPKEEP)
+        return votes
+
     def _run_first(self) -> tuple[list[float], bool]:
         """Choose the entries of an `end_step`, and run those that come before its reduction.
 
@@ -456,13 +465,15 @@ class Boundary:
         self._first_s += self._sensor.end(COMMANDS)
         return votes
 
-    def _count_first(self, proposal: Proposal, votes: list[float]) -> None:
+    def _count_first(self, proposal: Proposal, votes: list[float], is_forced: bool) -> None:
         """After the reduction, keep the commands that all ranks have run."""
         tentative = self._commands.tentative
         due = self._situation.due
         self._sensor.begin()
         with self._bindings:
             is_whole, is_unchanged = tentative.count(votes, self._voter.ballot.frontier)
+            if is_forced and not self._commands.count_forcing(votes[-2:]):
+                is_whole = False
         if not is_whole:
             proposal.least = None
         elif proposal.least and not is_unchanged:  # What the solver derives in it must not keep a write that is gone.

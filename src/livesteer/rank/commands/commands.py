@@ -196,6 +196,11 @@ class Commands:
         return bool(self.expecting or self._outcomes.diverged or self._reactions.effects or self._fates.unwritten)
 
     @property
+    def is_forced(self) -> bool:
+        """Whether any parameter follows a series."""
+        return bool(self._plans.running)
+
+    @property
     def is_ending(self) -> bool:
         return self.phase >= LAST
 
@@ -245,6 +250,28 @@ class Commands:
             self._repeated_at = step
         self.timeline.reach(step, time)
         self.timeline.untimed_call = time is None
+
+    def force_early(self) -> list[float]:
+        """For `end_step`: move the parameters that follow series, if that needs no collective. Returns two votes."""
+        time = self.timeline.time
+        if time is not None and self._may_run_first():
+            self._plans.set_early(time)
+        return [time, -time] if self._plans.are_early and time is not None else [-math.inf, -math.inf]
+
+    def count_forcing(self, votes: Sequence[float]) -> bool:
+        """False if the ranks' times differ, or some rank could not. All that has run early is then taken back."""
+        if votes[0] != -votes[1]:
+            self.take_back()
+            return False
+        self._plans_step = self.timeline.step
+        self._reactions.ignores_stop = False
+        for command in self._plans.note_early(votes[0]):
+            self._reactions.run(command.effects)
+        return True
+
+    def take_back(self) -> None:
+        self.tentative.take_back()
+        self._plans.put_back_early()
 
     def choose(self, ready: int, may_meet: bool) -> tuple[list[Command], int]:
         """For `end_step`: the entries up to `ready` that run before its reduction, and the last that it is to apply.
@@ -622,8 +649,9 @@ class Commands:
         return self.tentative.count(votes.tolist(), self.ledger.have)[0]
 
     def _may_run_first(self) -> bool:
-        """False if anything but an action may have to come before this boundary's entries."""
-        comes_first = self._plans.running or self._firings.waiting or self._old_timed or self._inherited
+        """False if anything that needs a collective may have to come before the entries. Actions are seen to later."""
+        reacts = self._plans.running and self._plans.may_cause(self._reactions.by_effect)
+        comes_first = reacts or self._firings.waiting or self._old_timed or self._inherited
         return not (comes_first or self._outcomes.diverged or self.timeline.step > self._repeats.closing_step)
 
     def _sharing_a_vote(self, last: int, passed_over: int = 0) -> list[Command]:

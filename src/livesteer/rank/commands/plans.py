@@ -4,6 +4,9 @@ Ranks' clocks may round apart. Ranks that meet anyway, in `agree` or after a ser
 least of their times. A meeting would cost others the lead that they have, so each of those reads by its own time, in a
 replay too. A series then has its effects at every step, so that no clock can make those differ, and the ranks meet
 only where one ends.
+
+In `end_step` each rank sets the parameters *early*, by its own time, before the solver's reduction. That then shows
+whether all had the same time. If not, they put the values back and meet.
 """
 
 from __future__ import annotations
@@ -63,6 +66,7 @@ class Plans:
         self._by_own_clocks = False  # It stays true at a step at which they meet for one series' end.
         self._comm = comm
         self.unsettled: set[int] = set()  # Some rank's parameter may not have the value that these last gave it here.
+        self.are_early = False  # True if this rank has set this step's values, and they have yet to be noted.
         self._targets = targets
         self._incarnations = incarnations
 
@@ -96,6 +100,29 @@ class Plans:
         for part in parts if result.fate in RAN else ():
             if part.builtin:
                 self._end_those_of(part)
+
+    def set_early(self, time: float) -> None:
+        """It does nothing unless each series is in its midst, and nothing else has changed its parameter."""
+        plans = [(self._targets.get(it.place[0]), it) for it in self.running.values()]
+        self.are_early = not self.are_apart and all(
+            [
+                isinstance(target, Parameters) and time < _end_of(it) and not self._is_assigned(it)
+                for target, it in plans
+            ]
+        )
+        if self.are_early:
+            self._assign([value_at(it, time) for it in self.running.values()])
+
+    def put_back_early(self) -> None:
+        if self.are_early:
+            self.are_early = False
+            self._assign([it.command.args[it.place[1]] for it in self.running.values()])
+
+    def note_early(self, time: float) -> list[Command]:
+        """All ranks have set them early at this very time. Returns the sets that have thus been made."""
+        self.are_early = self._by_own_clocks = False
+        self.unsettled = set()
+        return [it for index in list(self.running) if (it := self.move(index, time, False))]
 
     def read_time(self, own: Times, meets_anyway: bool) -> float | None:
         """The time to go by at this step. Collective. It is None on all ranks if they have met, and one has none."""
@@ -134,6 +161,11 @@ class Plans:
             return None
         plan.command = replace(plan.command, args={name: value})
         return plan.command
+
+    def _assign(self, values: list[float]) -> None:
+        for plan, value in zip(self.running.values(), values, strict=True):
+            if isinstance(target := self._targets[plan.place[0]], Parameters):
+                target[plan.place[1]] = value
 
     def _note_reading(self, are_apart: bool, unsettled: set[int]) -> None:
         self.are_apart, self.unsettled = are_apart, unsettled

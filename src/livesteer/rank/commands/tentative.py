@@ -95,6 +95,8 @@ class Tentative:
 
         Returns whether the list that all ranks share has stood whole, and whether this rank had nothing to take back.
         """
+        if not self._commands:
+            return True, True
         commands, self._commands = self._commands[: frontier + 1 - self._first], []
         for command, vote, (tried, cost_s) in zip(commands, votes, self._done, strict=False):
             if vote == STOPPED or vote >= _VOTES["deleted"]:
