@@ -187,11 +187,6 @@ class Bindings:
             self.holding = holding
             self.solver_s += monotonic() - began_s
 
-    def unheld(self, function: Callable[[], Any]) -> Any:
-        """Call a function of the solver's that may move it to other arrays."""
-        with self.solver_runs():
-            return function()
-
     def react(self, reaction: Callable[[], Any]) -> str:
         """Run a reaction. Returns why a write of it has not reached the solver, which fails only its command, or ""."""
         self.end_bounds()  # Bounds end even on a rank that the command has passed by.

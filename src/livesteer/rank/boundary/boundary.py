@@ -179,7 +179,7 @@ class Boundary:
     def propose_again(self, proposal: Proposal) -> None:
         """Once the state has changed since the last reduction that carried it. Collective."""
         self._sensor.begin()
-        self._bindings.call(proposal.reduce, self._comm)
+        proposal.reduce(self._comm)
         self._commands.add_cost(self._sensor.end(COMMANDS))
         self._situation.commanded_at = self._situation.steps
 
@@ -445,7 +445,7 @@ class Boundary:
         """Returns the votes of entries that this rank holds, and that no ballot has found on all."""
         self._begin_first()
         ahead = self._commands.choose_ahead(self._voter.ballot.frontier, self._ahead)
-        return self._end_first(ahead, lambda: self._bindings.unheld(proposal.ask) == words)
+        return self._end_first(ahead, lambda: proposal.ask() == words)
 
     def _begin_first(self) -> None:
         self.presenter.take_outside_time(COMMANDS)
@@ -477,7 +477,7 @@ class Boundary:
         if not is_whole:
             proposal.least = None
         elif proposal.least and not is_unchanged:  # What the solver derives in it must not keep a write that is gone.
-            self._bindings.unheld(proposal.ask)
+            proposal.ask()
         due.last = max(due.last, self._ledger.applied + len(tentative.passed))
         self._commanding |= bool(tentative.passed)
         self._first_s += self._sensor.end(COMMANDS)
