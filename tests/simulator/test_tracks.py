@@ -438,7 +438,7 @@ def test_gateways_keep_what_the_ranks_have_let_go_or_lost(monkeypatch):
             world.run(1.5)
         world.kill("gateway0")
         check(reply := read(user, "wet"))
-        assert reply.forgotten and list(world.roles["gateway1"].run_state.orders.ended) == ["fine"]
+        assert reply.forgotten and list(world.roles["gateway1"].run_state.monitors.ended) == ["fine"]
         world.job.kill()
         world.run(3.0)
         with pytest.raises(livesteer.Unavailable, match="last_kept"):

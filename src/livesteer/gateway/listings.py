@@ -55,14 +55,14 @@ async def monitors(
     if run_state.published:
         await recorder.until(lambda: run_state.published and run_state.applied >= request.seen.index)
         if not request.forgotten:
-            return api.OrderList(request.id, list(run_state.orders.live.values()))
+            return api.OrderList(request.id, list(run_state.monitors.live.values()))
     live, ended = (await past.read_book()).listed(request.seen.index)
     if run_state.published:
         if run_state.applied < request.seen.index:  # A resume's ranks have been heard meanwhile.
             return await monitors(log, recorder, past, tracks, request)
         live = list(past.run_position.monitors.live.values())
-    copied = [*await tracks.orders(), *await tracks.waiting()] if past.copies.exists else []
+    copied = [*await tracks.monitors(), *await tracks.waiting()] if past.copies.exists else []
     forgotten = [it for it in ended if it.kind in (RECORD, ALARM)]
-    forgotten += [*[it for it in copied if it.ended_step is not None], *windows.kept_by_ranks(run_state.orders)]
+    forgotten += [*[it for it in copied if it.ended_step is not None], *windows.kept_by_ranks(run_state.monitors)]
     by_index = {it.index: it for it in forgotten if request.forgotten}
     return api.OrderList(request.id, live, [by_index[it] for it in sorted(by_index.keys() - {it.index for it in live})])

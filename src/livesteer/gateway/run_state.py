@@ -55,12 +55,12 @@ class RunState:
         self.disputed: set[str] = set()
         self.budget = lambda: cluster.budget  # as it has been set. The ranks take a new one up a few steps later.
         self.timed_views: dict[bytes, float] = {}  # A rank takes so long for each view that is about to be recorded.
-        self.orders = Monitors()  # in force. It is replaced at each change.
+        self.monitors = Monitors()  # This is the ranks' list, as of `applied`. It is replaced at each change.
         # It gives the commands about monitors that are logged after an index, or are on their way to the log.
         self.monitors_after: Callable[[int], list[tuple[int, Command]]] = lambda index: []
         self.undefinings = 0  # Counts the times that a definition has gone, so that its name may mean something else.
         self._defined: frozenset[int] = frozenset()  # The definitions in force have these indices.
-        self._orders_listed = b""
+        self._monitors_listed = b""
         self.find_view = lru_cache(_VIEWS_KEPT)(self._find_view)
         self._children = children
         self._cluster = cluster
@@ -223,7 +223,7 @@ class RunState:
 
     def expected_monitors(self) -> Monitors:
         """As a command that is logged now will find them, unless another gateway's comes first."""
-        return self.orders.then(self.monitors_after(self.applied))
+        return self.monitors.then(self.monitors_after(self.applied))
 
     def _find_view(self, name: str, view: str, path: str | None) -> tuple[ObjectSpec, str, str, View]:
         """An object's declaration and query key, and a view's path and instance. Give `path` if it isn't declared."""
@@ -285,10 +285,10 @@ class RunState:
         self._stalls = stalls
         self.dead = "dead" in stalls
         catalogue = children.catalogue  # A rank out of reach may have declared a deleted object again.
-        if (listed := catalogue.held.orders) != self._orders_listed:
-            self._orders_listed = listed
-            self.orders = codec.decoder(Monitors).decode(listed) if listed else Monitors()
-            before, self._defined = self._defined, frozenset([it.index for it in self.orders.of(DEFINE)])
+        if (listed := catalogue.held.orders) != self._monitors_listed:
+            self._monitors_listed = listed
+            self.monitors = codec.decoder(Monitors).decode(listed) if listed else Monitors()
+            before, self._defined = self._defined, frozenset([it.index for it in self.monitors.of(DEFINE)])
             self.undefinings += not before <= self._defined
         self._take_objects(catalogue.objects + (catalogue.deleted if heard != self.everyone else ()), catalogue.deleted)
         self.take_reports()
@@ -467,5 +467,5 @@ class RunState:
                 spec = max(before, spec, key=lambda it: len(it.views) + len(it.commands))
             self.specs[spec.name] = spec
             self.keys[spec.name] = key
-        if definitions := self.orders.of(DEFINE):
+        if definitions := self.monitors.of(DEFINE):
             self.specs = {name: with_definitions(spec, definitions) for name, spec in self.specs.items()}

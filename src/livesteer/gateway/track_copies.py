@@ -51,7 +51,7 @@ class TrackCopies:
 
     def follow(self) -> None:
         """Call it when the monitors may have changed."""
-        if (not self._task or self._task.done()) and self._run_state.orders.revision:
+        if (not self._task or self._task.done()) and self._run_state.monitors.revision:
             self._task = asyncio.ensure_future(self._keep_up())
 
     async def close(self) -> None:
@@ -75,8 +75,8 @@ class TrackCopies:
         general = "the ranks ended without close()" if run_state.dead else ""
         general = general or ("" if run_state.is_whole else "not every rank is heard")
         unsaved = {f"the track {it.name!r}": general or self._trouble for it in self._left()} | {
-            f"the track {order.name!r}": general or self._troubles.get(key, "")
-            for key, order in self._kept().items()
+            f"the track {monitor.name!r}": general or self._troubles.get(key, "")
+            for key, monitor in self._kept().items()
             if self._due_at.get(key) != math.inf
         }
         if not unsaved and self._kept() and run_state.is_whole and self._searched != self._situation:
@@ -96,7 +96,7 @@ class TrackCopies:
         run_state = self._run_state
         return {
             (run_state.attempt, it.index, it.closed_step is not None or run_state.vitals.ended): it
-            for it in windows.kept_by_ranks(run_state.orders)
+            for it in windows.kept_by_ranks(run_state.monitors)
             if run_state.published
         }
 
@@ -107,7 +107,7 @@ class TrackCopies:
         return nodes, run_state.dead, set(self._kept()), run_state.published and run_state.attempt
 
     async def _keep_up(self) -> None:
-        while windows.kept_by_ranks(self._run_state.orders) or self._searched != self._situation:
+        while windows.kept_by_ranks(self._run_state.monitors) or self._searched != self._situation:
             await asyncio.sleep(_LOOK_S * (1 + self._gateway))
             await self._copy_due()
 
@@ -124,16 +124,16 @@ class TrackCopies:
             except SteeringError as error:
                 self._trouble = str(error)
                 await asyncio.sleep(_FINAL_RETRY_S)
-        run_state, now, orders = self._run_state, self._clock(), self._kept()
+        run_state, now, kept = self._run_state, self._clock(), self._kept()
         first_at = now + PERIOD_S / 10 * (1 + self._gateway)
-        self._due_at = {key: self._due_at.get(key, now if key[2] else first_at) for key in orders}
-        self._troubles = {key: it for key, it in self._troubles.items() if key in orders}
-        for key, order in orders.items():
+        self._due_at = {key: self._due_at.get(key, now if key[2] else first_at) for key in kept}
+        self._troubles = {key: it for key, it in self._troubles.items() if key in kept}
+        for key, monitor in kept.items():
             may_copy = run_state.is_whole and not run_state.dead and (key[2] or not run_state.vitals.paused)
             if self._due_at[key] <= now and may_copy and key[0] == run_state.attempt:
-                periods = max(bytes_of(order.args["shape"]) / _PERIOD_BYTES, 1.0)
+                periods = max(bytes_of(monitor.args["shape"]) / _PERIOD_BYTES, 1.0)
                 try:
-                    await self._copy(order, periods, is_final=key[2])
+                    await self._copy(monitor, periods, is_final=key[2])
                     self._troubles.pop(key, None)
                     wait_s = math.inf if key[2] else periods * PERIOD_S
                 except SteeringError as error:
@@ -141,17 +141,17 @@ class TrackCopies:
                     wait_s = _FINAL_RETRY_S if key[2] else _RETRY_S
                 self._due_at[key] = self._clock() + wait_s
 
-    async def _copy(self, order: Monitor, periods: float, is_final: bool) -> None:
+    async def _copy(self, monitor: Monitor, periods: float, is_final: bool) -> None:
         run_state, attempt = self._run_state, self._run_state.attempt
-        step = run_state.step if order.closed_step is None else order.closed_step
+        step = run_state.step if monitor.closed_step is None else monitor.closed_step
         step -= 0 if is_final else int(periods * PERIOD_S / (run_state.vitals.step_s or 1.0))
-        wanted = version_of(attempt, max(step, order.step + (not is_final)), is_final)
-        if await self._store.version(order, attempt) >= wanted:
+        wanted = version_of(attempt, max(step, monitor.step + (not is_final)), is_final)
+        if await self._store.version(monitor, attempt) >= wanted:
             return
-        sheet = await self._tracks.fetch(self._caller, order, attempt, api.Seen(), self._clock() + periods * _FETCH_S)
+        sheet = await self._tracks.fetch(self._caller, monitor, attempt, api.Seen(), self._clock() + periods * _FETCH_S)
         if sheet.missing:
             raise SteeringError(f"{sheet.missing[0].node or 'a node'} has not sent its share")
-        step = sheet.account.step if order.closed_step is None else order.closed_step
+        step = sheet.account.step if monitor.closed_step is None else monitor.closed_step
         if sheet.account.is_paused:
             raise SteeringError("its last step is not finished")
         await self._store.write(sheet, version_of(sheet.attempt, step, is_final))

@@ -1,4 +1,4 @@
-"""Copies of tracks as notes in the gateways' store, by their order and attempt. This is a stored format.
+"""Copies of tracks as notes in the gateways' store, by their index and attempt. This is a stored format.
 
     sheet/INDEX.ATTEMPT/NAME     all but the tiles, and which slot has those
     part/INDEX.ATTEMPT/SLOT/N    some of the tiles, under the same version
@@ -75,19 +75,21 @@ class TrackStore:
 
     async def note_lacks(self, sheet: Sheet, seen: Seen, is_last: bool) -> None:
         """Tell the sheet which later steps and commands it lacks. If it `is_last`, the ranks can give no newer."""
-        order, account = sheet.order, sheet.account
-        if order.stopped_step is not None:
-            sheet.steps_behind = max(await self._past.run_position.owed_until(order.index) - order.stopped_step, 1)
-        elif order.ended_step is None and is_last:
+        monitor, account = sheet.order, sheet.account
+        if monitor.stopped_step is not None:
+            sheet.steps_behind = max(await self._past.run_position.owed_until(monitor.index) - monitor.stopped_step, 1)
+        elif monitor.ended_step is None and is_last:
             if not (sheet.ended and sheet.attempt >= self.attempt):
-                sheet.steps_behind = max(await self._past.run_position.owed_until(order.index) - 1 - account.step, 0)
+                sheet.steps_behind = max(await self._past.run_position.owed_until(monitor.index) - 1 - account.step, 0)
             sheet.lacks = await self._past.coverage.first_lacking(_extent(sheet), seen)
 
-    async def version(self, order: Monitor, attempt: int) -> Version:
+    async def version(self, monitor: Monitor, attempt: int) -> Version:
         """Of the copy that a majority of the gateways hold."""
-        return (await self._copies.read(Store.holdings)).notes.get(_name_of(f"{order.index}.{attempt}", order), (0, 0))
+        return (await self._copies.read(Store.holdings)).notes.get(
+            _name_of(f"{monitor.index}.{attempt}", monitor), (0, 0)
+        )
 
-    async def orders(self) -> list[Monitor]:
+    async def monitors(self) -> list[Monitor]:
         """Those that have a copy, each as its newest copy has it."""
         heads = await self._copies.read(lambda store: [*_heads_of_format_4(store), *_heads(store)])
         heads.sort(key=lambda it: (it.attempt, it.account.step))
@@ -95,14 +97,14 @@ class TrackStore:
 
     async def waiting(self) -> list[Monitor]:
         """The tracks of this past whose final maps are still on the nodes, unless a later one has taken the name."""
-        stored = await self.orders() if self.offered else []
+        stored = await self.monitors() if self.offered else []
         newest = {it.name: it.index for it in sorted(stored, key=lambda it: it.index) if it.closed_step is not None}
         return [it.order for it in self._own_offers() if it.order.index > newest.get(it.order.name, 0)]
 
     async def unstored(self) -> list[Offer]:
         """The offers of this past's tracks, unless some attempt's final map of that track is stored."""
         own = self._own_offers()
-        stored = {it.index for it in await self.orders() if it.closed_step is not None} if own else set()
+        stored = {it.index for it in await self.monitors() if it.closed_step is not None} if own else set()
         return [it for it in own if it.order.index not in stored]
 
     async def read(self, name: str, index: int | None) -> Sheet | None:
@@ -136,8 +138,8 @@ class TrackStore:
         return sheet
 
     async def write(self, sheet: Sheet, version: Version) -> None:
-        order, key, numbers = sheet.order, f"{sheet.order.index}.{sheet.attempt}", np.flatnonzero(sheet.tiles.states)
-        before, slot = await self._past.get(name := _name_of(key, order)), 2 * self._gateway
+        monitor, key, numbers = sheet.order, f"{sheet.order.index}.{sheet.attempt}", np.flatnonzero(sheet.tiles.states)
+        before, slot = await self._past.get(name := _name_of(key, monitor)), 2 * self._gateway
         if before and before.version >= version:
             return
         slot += bool(before and before.data and _decode_head(before.data).slot == slot)
@@ -145,7 +147,7 @@ class TrackStore:
         for number, start in enumerate(starts):
             data = await self._copies.here(partial(_pack, sheet.tiles, numbers[start : start + _PART_TILES]))
             await self._past.put(f"{_PART}{key}/{slot}/{number}", version, data)
-        head = _Head(order, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
+        head = _Head(monitor, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
         await self._past.put(name, version, codec.encode(head))
         await self._copies.here(_drop_unwanted)
 
@@ -182,8 +184,8 @@ def _also_lacks(copy: _Head, loss: Loss) -> bool:
     return bool(copy.account.missed and copy.account.lost and copy.account.lost.step >= loss.step)
 
 
-def _name_of(key: str, order: Monitor) -> str:
-    return f"{_SHEET}{key}/{order.name}"
+def _name_of(key: str, monitor: Monitor) -> str:
+    return f"{_SHEET}{key}/{monitor.name}"
 
 
 def _key_in(name: str) -> str:
@@ -198,7 +200,7 @@ def _heads(store: Store) -> list[_Head]:
 def _heads_of_format_4(store: Store) -> list[_Head]:
     decode = codec.decoder(tuple[Monitor, int, Account, bool, memoryview]).decode
     copies = (decode(it.data) for it in map(store.note, store.filled_notes("track/")) if it)
-    return [_Head(order, attempt, account, ended, 0, 0) for order, attempt, account, ended, _ in copies]
+    return [_Head(monitor, attempt, account, ended, 0, 0) for monitor, attempt, account, ended, _ in copies]
 
 
 def _parts(head: _Head, store: Store) -> list[bytes] | None:

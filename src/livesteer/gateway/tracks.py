@@ -85,25 +85,25 @@ class Tracks:
         while self._held:
             self._held.popitem()[1].cancel()
 
-    async def fetch(self, caller: Caller, order: Monitor, attempt: int, seen: api.Seen, deadline: float) -> Sheet:
+    async def fetch(self, caller: Caller, monitor: Monitor, attempt: int, seen: api.Seen, deadline: float) -> Sheet:
         """With the commands in `seen`, and no older than the newest step that had been heard of at the call.
 
-        `attempt` has listed that `order`. Another may have the same track at an earlier step, or not yet forgotten.
+        `attempt` has listed that `monitor`. Another may have the same track at an earlier step, or not yet forgotten.
         """
         run_state = self._run_state
         wanted = seen.then(run_state.attempt, run_state.step, 0)
-        wanted = wanted if order.closed_step is None else api.Seen(wanted.attempt)
-        async with self._turns.setdefault(order.index, asyncio.Lock()):
-            for it in [it for it in self._held if it.order == order and not it.missing]:
+        wanted = wanted if monitor.closed_step is None else api.Seen(wanted.attempt)
+        async with self._turns.setdefault(monitor.index, asyncio.Lock()):
+            for it in [it for it in self._held if it.order == monitor and not it.missing]:
                 if it.account.is_paused and not run_state.vitals.paused:  # The solver has since finished that step.
                     continue
                 if self._store.covers(it, wanted.then(0, -1, run_state.applied * it.account.is_paused)) is Cover.WHOLE:
                     return replace(it, ended=run_state.vitals.ended) if run_state.vitals.ended > it.ended else it
-            self._make_room(samples := windows.samples_in(order))
+            self._make_room(samples := windows.samples_in(monitor))
             self._fetching += samples
             try:
-                if (sheet := await self._fetch(caller, order, seen, deadline)).attempt != attempt:
-                    raise _NotKept(f"the run was resumed while the track {order.name!r} was being read; ask again")
+                if (sheet := await self._fetch(caller, monitor, seen, deadline)).attempt != attempt:
+                    raise _NotKept(f"the run was resumed while the track {monitor.name!r} was being read; ask again")
                 return await self._store.mended(sheet)
             finally:
                 self._fetching -= samples
@@ -160,19 +160,19 @@ class Tracks:
                 and (run_state.attempt >= seen.attempt and run_state.applied >= seen.index)
                 and (run_state.step >= query.step_min or run_state.vitals.ended)
                 and (
-                    run_state.expected_monitors().live.get(name) == run_state.orders.live.get(name)
+                    run_state.expected_monitors().live.get(name) == run_state.monitors.live.get(name)
                     or self._store.is_catching_up  # What the log holds for that name may be many steps away.
                     or run_state.vitals.ended
                 )
             ),
             deadline,
         )
-        listed = run_state.orders.live.get(name) or run_state.orders.ended.get(name)
+        listed = run_state.monitors.live.get(name) or run_state.monitors.ended.get(name)
         index = asked.order or (listed.index if listed and listed.kind == TRACK else None)
-        for order in windows.kept_by_ranks(run_state.orders):
-            if order.name == name and index in (None, order.index):
-                return await self.fetch(caller, order, run_state.attempt, seen, deadline)
-        names = ", ".join([it.name for it in run_state.orders.of(TRACK)]) or "none"
+        for monitor in windows.kept_by_ranks(run_state.monitors):
+            if monitor.name == name and index in (None, monitor.index):
+                return await self.fetch(caller, monitor, run_state.attempt, seen, deadline)
+        names = ", ".join([it.name for it in run_state.monitors.of(TRACK)]) or "none"
         which = f"{brief(name)} of order {asked.order}" if asked.order else brief(name)
         with contextlib.suppress(SteeringError):  # The stored maps can be read all the same.
             await self.store_finals(deadline)
@@ -215,37 +215,37 @@ class Tracks:
                 raise (RankDied if is_dead else Unavailable)(run_state.why_no_step().partition(";")[0] + cure)
             await asyncio.sleep(_POLL_S)
 
-    async def _fetch(self, caller: Caller, order: Monitor, seen: api.Seen, deadline: float) -> Sheet:
+    async def _fetch(self, caller: Caller, monitor: Monitor, seen: api.Seen, deadline: float) -> Sheet:
         """It starts again if ranks that can be heard are lacking, as when their station has died meanwhile."""
         run_state, tries = self._run_state, 0
         while True:
             await self._until(lambda: self._is_at_rest() or not run_state.stuck, deadline)
             attempt, reader, step = run_state.attempt, snapshot.AT_REST, None
             if not self._is_at_rest():
-                if not (taken := await self._take(caller, order, seen, deadline)):
+                if not (taken := await self._take(caller, monitor, seen, deadline)):
                     continue
                 attempt, reader, step = taken.attempt, self._gateway, taken.result["value"]
                 if step is None:
-                    raise _NotKept(f"the ranks don't have the track {order.name!r} just now; ask again")
+                    raise _NotKept(f"the ranks don't have the track {monitor.name!r} just now; ask again")
             shown = max(run_state.step, seen.step * (seen.attempt == attempt)), max(run_state.applied, seen.index)
-            sheet, lacking = await self._collect(order, attempt, reader, step, deadline)
-            is_paused = reader == snapshot.AT_REST and order.closed_step is None and not run_state.vitals.ended
+            sheet, lacking = await self._collect(monitor, attempt, reader, step, deadline)
+            is_paused = reader == snapshot.AT_REST and monitor.closed_step is None and not run_state.vitals.ended
             if is_paused and (not sheet or (sheet.account.step, sheet.account.index) < shown):
                 if self._loop.time() > deadline:  # The ranks leave their snapshots just after they have stopped.
-                    raise Unavailable(f"the ranks have not shown the paused step of the track {order.name!r}")
+                    raise Unavailable(f"the ranks have not shown the paused step of the track {monitor.name!r}")
                 await asyncio.sleep(_POLL_S)
                 continue
             now, tries = self._loop.time(), tries + bool(lacking & run_state.heard or not sheet)
             if not lacking or tries >= _TRIES or now > deadline or (run_state.given_up(now) and not tries):
                 if not sheet:
-                    raise Unavailable(f"no node has sent its share of the track {order.name!r}")
+                    raise Unavailable(f"no node has sent its share of the track {monitor.name!r}")
                 return sheet
             await asyncio.sleep(_POLL_S)
 
     def _is_at_rest(self) -> bool:
         return self._run_state.vitals.ended or self._run_state.vitals.paused
 
-    async def _take(self, caller: Caller, order: Monitor, seen: api.Seen, deadline: float) -> api.Reply | None:
+    async def _take(self, caller: Caller, monitor: Monitor, seen: api.Seen, deadline: float) -> api.Reply | None:
         """None if the run has stopped meanwhile."""
         answered: asyncio.Future[api.Response] = self._loop.create_future()
 
@@ -253,7 +253,7 @@ class Tracks:
             with contextlib.suppress(asyncio.InvalidStateError):
                 answered.set_result(response)
 
-        args = {"track": order.index, "reader": self._gateway, "samples": windows.samples_in(order)}
+        args = {"track": monitor.index, "reader": self._gateway, "samples": windows.samples_in(monitor)}
         query = api.Query(0, "", api.TRACKED, args, max(0.8 * (deadline - self._loop.time()), _POLL_S), seen)
         self._queries.submit(caller, query, respond, snapshot.TAKE)
         if isinstance(response := await answered, api.Reply):
@@ -264,14 +264,20 @@ class Tracks:
         raise response.error()
 
     async def _collect(
-        self, order: Monitor, attempt: int, reader: int, step: int | None, deadline: float, size: int = 0
+        self, monitor: Monitor, attempt: int, reader: int, step: int | None, deadline: float, size: int = 0
     ) -> tuple[Sheet | None, int]:
         """With the ranks that it lacks. The first question asks for no tiles, and finds the step and the accounts.
 
         Give the `size` of an attempt that may be an earlier one.
         """
-        run_state, tiles = self._run_state, Tiles(order.args["how"], order.args["shape"])
-        args = {"track": order.index, "reader": reader, "step": step, "how": tiles.how, "shape": order.args["shape"]}
+        run_state, tiles = self._run_state, Tiles(monitor.args["how"], monitor.args["shape"])
+        args = {
+            "track": monitor.index,
+            "reader": reader,
+            "step": step,
+            "how": tiles.how,
+            "shape": monitor.args["shape"],
+        }
         bands, accounts, args["attempt"] = list(tiles.bands(_BAND_SAMPLES)), list[Account](), attempt
         living, heard = (run_state.attempt, (1 << size) - 1) if size else (attempt, run_state.everyone)
         everyone, beyond = heard, size and run_state.everyone.bit_length()
@@ -294,10 +300,10 @@ class Tracks:
         lacking = everyone & ~heard
         if not accounts or living != run_state.attempt:
             return None, run_state.everyone
-        spec = run_state.specs.get(order.object, THE_RUN)
+        spec = run_state.specs.get(monitor.object, THE_RUN)
         missing = [replace(it, region=spec.domain or None) for it in run_state.gaps(lacking, spec, 0)]
         has_ended = run_state.vitals.ended and reader == snapshot.AT_REST
-        return Sheet(order, attempt, accounts[0], tiles, missing, has_ended), lacking
+        return Sheet(monitor, attempt, accounts[0], tiles, missing, has_ended), lacking
 
     def _held_at(self, asked: api.Tracked) -> Sheet:
         name, step = asked.name, asked.at_step

@@ -78,11 +78,11 @@ class _WithUnwritten:
     def __init__(self, store: Store, turns: list[Turn]) -> None:
         self._store, self._turns, self.dropped = store, turns, store.dropped
 
-    def read(self, order: int, attempt: int, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
+    def read(self, monitor: int, attempt: int, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
         turns = [it for it in self._turns if it.attempt == attempt and first_step <= it.step <= last_step]
-        rows = [(turn, due, due.results[order]) for turn in turns for due in turn.dues if order in due.results]
-        stored = self._store.read(order, attempt, first_step, last_step, depth)
-        return iter(heapq.merge(stored, stretches(order, rows), key=lambda it: it.turn))
+        rows = [(turn, due, due.results[monitor]) for turn in turns for due in turn.dues if monitor in due.results]
+        stored = self._store.read(monitor, attempt, first_step, last_step, depth)
+        return iter(heapq.merge(stored, stretches(monitor, rows), key=lambda it: it.turn))
 
 
 def beyond(args: dict[str, Any], values: Any) -> Any:

@@ -70,7 +70,7 @@ class RunPosition:
     def monitors(self) -> Monitors:
         """The ranks' own list. Its `revision` is 0 if none is known."""
         if self._has_stepped and self._run_state.attempt >= self.attempt:
-            return self._run_state.orders
+            return self._run_state.monitors
         return self._monitors if self._loaded.get(_MONITORS, (0, 0))[0] == self.attempt else Monitors()
 
     async def owed_until(self, index: int) -> int:
@@ -139,7 +139,7 @@ class RunPosition:
         version, specs, monitors = (
             (reach.attempt, 2 * reach.step + reach.has_stopped),
             run_state.specs,
-            run_state.orders,
+            run_state.monitors,
         )
         is_due = now > self._noted_at + _NOTE_S and any(it.kind != DEFINE for it in monitors.live.values())
         notes = []

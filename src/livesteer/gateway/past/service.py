@@ -79,7 +79,7 @@ class Past:
 
     def follow(self) -> None:
         """Call it when the log or the roster has changed."""
-        if not self._tasks and (self._log.with_orders or self._log.origins or self._run_state.orders.revision):
+        if not self._tasks and (self._log.with_orders or self._log.origins or self._run_state.monitors.revision):
             self._tasks = [
                 keep_running("finishing records", self.collector.keep_finishing),
                 keep_running("recalling records", self._recall),
@@ -127,7 +127,7 @@ class Past:
         is_cut_off = run_state.settled and run_state.published and not (run_state.is_whole or self._log.sealed)
         general = "not every rank is heard" if is_cut_off or self.collector.stalled_s > _STALLED_S else ""
         alarms: dict[str, list[str]] = {}
-        stopped = {it.index: it for it in run_state.orders.live.values() if it.problem and not it.state}
+        stopped = {it.index: it for it in run_state.monitors.live.values() if it.problem and not it.state}
         for alarm in [it for it in self._alarms.armed() if it.index not in stopped]:
             own = self._alarms.trouble(alarm) or self._finisher.lacks.get(alarm.index, "")
             if why := self.copies.failure or general or own:
