@@ -289,6 +289,10 @@ class EtcdStore(Store):
         return self._health.ailments
 
     @property
+    def stoppage(self) -> str:
+        return self._health.stoppage
+
+    @property
     def syncs_s(self) -> dict[str, float]:
         return self._health.syncs_s
 

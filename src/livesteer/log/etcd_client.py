@@ -11,7 +11,7 @@ import asyncio
 import logging
 import re
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, suppress
 from typing import TYPE_CHECKING, Any
 
@@ -121,6 +121,7 @@ class Etcd:
         self._cluster = cluster
         self._preferred = first % len(self.endpoints)
         self.commit_s = 0.0  # of the disks that a write waits for; each copy that is sent again costs them a sync
+        self.on_late: Callable[[], None] = lambda: None  # It is called whenever a request has had no answer in time.
         self._headers: dict[str, str] = {}
         self._watching: aiohttp.ClientResponse | None = None
         self._grpc: Grpc | None = None
@@ -172,6 +173,8 @@ class Etcd:
             while loop.time() < deadline:
                 tries[asyncio.create_task(self.call_one(self.endpoints[endpoint], method, body))] = endpoint
                 done, _ = await asyncio.wait(tries, timeout=resend_s, return_when=asyncio.FIRST_COMPLETED)
+                if not done:
+                    self.on_late()
                 for task in done:
                     source, error = tries.pop(task), task.exception()
                     if error is None:
@@ -224,7 +227,8 @@ class Etcd:
                 if response.status == 404 and response.content_type != "application/json":
                     raise Rejected(f"{endpoint} has no JSON interface; etcd needs --enable-grpc-gateway")
                 is_json = response.content_type == "application/json"
-                failure = msgspec.json.decode(answer, type=_Failure) if is_json else _Failure(0, repr(answer[:200]))
+                text = answer[:200].decode(errors="replace").strip()
+                failure = msgspec.json.decode(answer, type=_Failure) if is_json else _Failure(0, text)
         except _NETWORK_ERRORS as error:
             if isinstance(error, aiohttp.ClientConnectorCertificateError) or _TLS_REFUSAL.search(str(error)):
                 raise Rejected(f"{endpoint}: {error}; check --etcd-ca, --etcd-cert and --etcd-key") from error

@@ -1,6 +1,6 @@
 """How each member of an etcd is: gone, at its quota, kept by another release, or on a slow disk.
 
-The run's own leader is moved off such a disk.
+The run's own leader is moved off such a disk. A late answer makes the probes frequent, so that takes one slow sync.
 A commit waits for the leader's disk, and for most of all disks. A follower's slow disk delays only its own answers.
 """
 
@@ -17,13 +17,14 @@ import msgspec
 from msgspec import Struct
 
 from livesteer.log.etcd_client import Etcd
-from livesteer.log.store import SLOW_SYNC_S
+from livesteer.log.store import AILING_SYNC_S, SLOW_SYNC_S
 from livesteer.model.errors import SteeringError, UsageError
 from livesteer.model.release import OURS, Release, refusal
 
 PROBE_S, PROBE_ABSENT_S = 2.0, 0.25
+HURRIED_PROBE_S, HURRY_S = 0.05, 0.5  # After a late answer, members are probed so often, for so long.
 ABSENT_S = 5.0  # longer than a member takes to restart
-SYNCS_MIN = 4  # in one reading
+SYNCS_MIN = 4  # in one reading, unless they are slow enough to be named
 BETTER = 3  # times as fast, for a disk to be worth an election
 _SYNCS = re.compile(rb"^etcd_disk_wal_fsync_duration_seconds_sum (\S+)\n\S+_count (\S+)", re.MULTILINE)
 
@@ -48,6 +49,7 @@ class _Member:
         self.release = OURS  # of the `livesteer log` that keeps it, when it last answered
         self._totals = (0.0, 0.0)  # of seconds and syncs, at the last reading
         self.means_s: deque[float] = deque(maxlen=2)
+        self.wanted = asyncio.Event()  # It is set to have the member probed now.
 
     @property
     def sync_s(self) -> float:
@@ -55,12 +57,17 @@ class _Member:
         return min(self.means_s, default=0.0)
 
     @property
+    def feared_s(self) -> float:
+        """The same, or the last reading if that is very slow. Acks would queue behind the syncs of a second one."""
+        return self.means_s[-1] if self.means_s and self.means_s[-1] > AILING_SYNC_S / 2 else self.sync_s
+
+    @property
     def leads(self) -> bool:
         return self.status.leader == self.status.header.member_id
 
     def take(self, total_s: float, count: float) -> None:
         before_s, before = self._totals if count >= self._totals[1] and total_s >= self._totals[0] else (0.0, 0.0)
-        if count - before >= SYNCS_MIN:
+        if count - before >= SYNCS_MIN or total_s - before_s > AILING_SYNC_S * (count - before) > 0:
             self.means_s.append((total_s - before_s) / (count - before))
             self._totals = total_s, count
 
@@ -69,6 +76,8 @@ class Health:
     def __init__(self, etcd: Etcd) -> None:
         self._etcd = etcd
         self._members = [_Member() for _ in etcd.endpoints]
+        self._hurried_until = 0.0
+        etcd.on_late = self._hurry
 
     @property
     def ailments(self) -> list[str]:
@@ -79,9 +88,13 @@ class Health:
         ]
         for url, it in zip(self._etcd.endpoints, self._members, strict=True):
             found += filter(None, [refusal(f"`livesteer log` at {url}", it.release, "this gateway")])
-        if any("NOSPACE" in error for it in self._members for error in it.status.errors):
-            found.append("the command log's etcd is at its quota, and takes no commands until it is given room")
         return found
+
+    @property
+    def stoppage(self) -> str:
+        if any("NOSPACE" in error for it in self._members for error in it.status.errors):
+            return "the command log's etcd is at its quota, and takes no commands until it is given room"
+        return ""
 
     @property
     def syncs_s(self) -> dict[str, float]:
@@ -91,11 +104,21 @@ class Health:
     async def follow(self) -> None:
         await asyncio.gather(*map(self._follow, range(len(self._members))))
 
+    def _hurry(self) -> None:
+        if self._etcd.is_own:
+            self._hurried_until = asyncio.get_running_loop().time() + HURRY_S
+            for member in self._members:
+                member.wanted.set()
+
     async def _follow(self, index: int) -> None:
         member, now = self._members[index], asyncio.get_running_loop().time
         heard, failures = now(), 0
         while True:
-            await asyncio.sleep(PROBE_ABSENT_S if failures else PROBE_S)
+            await asyncio.sleep(PROBE_ABSENT_S if failures else HURRIED_PROBE_S)
+            if not failures and now() > self._hurried_until:
+                member.wanted.clear()
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(member.wanted.wait(), PROBE_S)
             url = self._etcd.endpoints[index]
             try:
                 member.status = await self._ask(url)
@@ -106,7 +129,7 @@ class Health:
                 continue
             heard, failures, member.absence = now(), 0, ""
             await self._read_syncs(url, member)
-            if self._etcd.is_own:
+            if self._etcd.is_own and now() > self._hurried_until:
                 await self._read_release(url, member)
             if member.leads:
                 await self._avoid_slow_disks(index)
@@ -138,12 +161,15 @@ class Health:
     async def _avoid_slow_disks(self, leading: int) -> None:
         etcd, leader = self._etcd, self._members[leading]
         voters = [it for it in self._members if it.sync_s and it.status.header.member_id and not it.status.learner]
-        voters.sort(key=lambda it: it.sync_s)
-        awaited = [leader, *voters[: len(self._members) // 2 + 1]]
+        voters.sort(key=lambda it: it.feared_s)
+        awaited = voters[: len(self._members) // 2 + 1] + [leader] * (not etcd.is_own)  # Our own would be moved.
         etcd.commit_s = max([it.means_s[-1] for it in awaited if it.means_s], default=0.0)
-        if not voters or voters[-1].sync_s < SLOW_SYNC_S:
+        if not any(it.feared_s > SLOW_SYNC_S for it in voters):
             return
-        if etcd.is_own and leader.sync_s > max(SLOW_SYNC_S, BETTER * voters[0].sync_s):
+        may_move = etcd.is_own and leader.feared_s > SLOW_SYNC_S
+        if may_move:  # All disks may have turned slow just now.
+            await self._read_syncs(etcd.endpoints[self._members.index(voters[0])], voters[0])
+        if may_move and leader.feared_s > BETTER * max(voters[0].means_s):
             url, request = etcd.endpoints[leading], msgspec.json.encode({"targetID": voters[0].status.header.member_id})
             with suppress(SteeringError, TimeoutError):  # another gateway may have been first
                 await asyncio.wait_for(etcd.call_one(url, "maintenance/transfer-leadership", request), ABSENT_S)

@@ -15,6 +15,7 @@ READ_RECORDS_MAX = 512
 READ_BYTES_MAX = 2 << 20
 SLOW_SYNC_S = 0.01  # from here on, a lost race between gateways costs more than a hop between them
 AILING_SYNC_S = 0.08  # and from here on, the operator is told
+HUNG_S = 3.0  # A disk that has not answered for so long is said to hang.
 
 
 Wake = Callable[[int, int | None], None]  # a position; and the writer, if it is a claim
@@ -67,6 +68,11 @@ class Store(ABC):
     def ailments(self) -> list[str]:
         """What an operator must mend, though calls may still succeed. It is kept up once `watch` is called."""
         return []
+
+    @property
+    def stoppage(self) -> str:
+        """Why no append can succeed just now, though none may have failed."""
+        return ""
 
     @property
     def slow_disks(self) -> dict[str, str]:
