@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import zlib
 from collections.abc import Callable
 from functools import cached_property
 from pathlib import Path
@@ -184,14 +183,14 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     def parents(self, node: str) -> list[str]:
         """Where a node's agent dials, in order.
 
-        A lost station's nodes spread over all the others, so that none of them gets twice its load.
+        A lost station's nodes are dealt out to the others in turn, so that each gets an equal share of its load.
         """
         home = self.home_station(node)
         if not self.stations:
             return [self.gateways[0].tree]
-        others = [address for number, address in enumerate(self.stations) if number != home]
-        others.sort(key=lambda address: zlib.crc32(f"{address} {node}".encode()) * 2654435761 % 2**32)
-        return [self.stations[home], *others, *self.standbys]
+        others = self.stations[home + 1 :] + self.stations[:home]
+        first = self.nodes.index(node) // len(self.stations) % max(len(others), 1)
+        return [self.stations[home], *others[first:], *others[:first], *self.standbys]
 
     def node_dir(self, node: str) -> Path:
         """Where one node's ranks and agent meet. Those of another protocol never share their memory."""

@@ -61,7 +61,6 @@ class Uplink:
         self._comparisons = 0
         self._compare_due = self._parent_admits = False
         self._home_s = _HOME_RETRY_S
-        self._has_been_home = False  # The first parent has passed on something from above.
         self.link: Link | None = None
         self.dials = 0
         self.release: Release | None = None  # The parent that last answered has this one, even if it was refused.
@@ -69,7 +68,8 @@ class Uplink:
         self._cluster, self._name, self._addresses = cluster, name, addresses
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._loop = asyncio.get_running_loop()
-        self._started_at = self._loop.time()
+        self._left_at = self._loop.time()  # It last left its first parent then, or it started then.
+        self._losses = 0  # So many times in a row it has had to leave that parent soon after going back.
         self._changed = asyncio.Event()
         self._at, self._striped = 0, striped
         self._catalogue: Catalogue | None = None
@@ -119,7 +119,7 @@ class Uplink:
                 try:
                     await asyncio.wait_for(self._changed.wait(), self._away_s() if self._at else None)
                 except TimeoutError:
-                    await self._try(0, lags.is_no_worse, measure=self._home_s > _HOME_RETRY_S)
+                    await self._try_home()
                 if self._compare_due:
                     await self._compare()
                 if (left_s := again_at - self._loop.time()) > 0:
@@ -131,10 +131,20 @@ class Uplink:
                     await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.link else 0.5)))
 
     def _away_s(self) -> float:
-        """Roles start in any order, which scatters the agents. They go home soon, before there is a load."""
-        if self._has_been_home or self._home_s > _HOME_RETRY_S:
+        """A station is usually back soon, and until its agents are, the others carry more than their share."""
+        if self._losses > 1 or self._home_s > _HOME_RETRY_S:
             return self._home_s
-        return min(max((self._loop.time() - self._started_at) / 4, _COMPARE_S_MIN), self._home_s)
+        return min(max((self._loop.time() - self._left_at) / 4, _COMPARE_S_MIN), self._home_s)
+
+    async def _try_home(self) -> None:
+        """That parent may be frozen, so trouble with the present one calls the try off."""
+        trying = self._loop.create_task(self._try(0, lags.is_no_worse, measure=self._home_s > _HOME_RETRY_S))
+        changed = self._loop.create_task(self._changed.wait())
+        try:
+            await asyncio.wait([trying, changed], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            trying.cancel()
+            changed.cancel()
 
     async def _replace_with(self, at: int) -> bool:
         """Only a doubt is called off if the parent speaks meanwhile. One that is dialled again drops its old link."""
@@ -185,22 +195,22 @@ class Uplink:
         answered: asyncio.Future[None] = self._loop.create_future()
         measured_at = self._loop.time() + delays.SETTLED_S
         link_s: float | None = None
-        greeted = False
+        admitted_s, greeted = 0.0, False
 
         def first(link: Link, message: Any) -> None:
-            nonlocal link_s, greeted
+            nonlocal link_s, admitted_s, greeted
             if link_s is None:
                 link_s = link.heard_at - link.sent_at
             is_pressed = not self.link or self._troubled or (self._parent_admits and self.lag_s > lags.SLOW_S)
             if isinstance(message, tree.Stamp):
                 link.send(tree.Timings(message.at))
-                link_s = message.link_s or link_s
+                link_s, admitted_s = message.link_s or link_s, message.lag_s
             elif not greeted and not self._accepts(message, at):
                 link.close()
             elif not answered.done() and (not measure or is_pressed or link.heard_at > measured_at):
                 answered.set_result(None)
                 beat = message if isinstance(message, tree.Beat) else tree.Beat()
-                lag_s = beat.lag_s + link_s
+                lag_s = max(beat.lag_s, admitted_s) + link_s  # Of the beats, only the first gives a lag.
                 if not self.link or at == self._at or (not beat.orphaned and is_worth(lag_s, self.lag_s)):
                     self.lag_s = beat.lag_s
                     self._adopt(link, at)
@@ -251,6 +261,10 @@ class Uplink:
         elif self.link:
             self.link.close()
         logger.info("%s is linked to %s", self._name, self._addresses[at])
+        if at and not self._at:
+            now = self._loop.time()
+            self._losses = 1 + self._losses * (now < self._adopted_at + _HOME_RETRY_S)
+            self._left_at = now
         link.on_message, link.on_close = self._receive, self._closed
         self.link, self._at, self._unheard_at = link, at, None
         self._orphaned = self._unheard = self._in_doubt = False
@@ -278,7 +292,6 @@ class Uplink:
         elif kind is tree.Moved:
             self._cluster.adopt(message.topology)
         else:
-            self._has_been_home |= not self._at
             self._on_message(link, message)
         if self._due_at - now < self._cluster.heartbeat_s * 1.5 and self._watch and not link.closed:
             self._watch.cancel()
