@@ -64,6 +64,7 @@ class Reading:
     def __init__(self, cluster: LocalCluster, pids: dict[str, list[int]]) -> None:
         with cluster.connect(timeout=TIMEOUT_S) as run:
             self.status = run.status(nodes=True)
+        self.dials = sum(node.detail["dials"] for node in self.status.nodes)  # since the agents started
         self.at, self.usage = time.monotonic(), usage_by_role(pids)
         self.totals = {(role, "cpu_ms"): 1e3 * sum(it.cpu_s for it in self.usage[role]) for role in ROLES}
         for what in ("messages", "bytes"):
@@ -84,9 +85,9 @@ class Reading:
             roles[role]["anonymous_mb"] = round(max(it.anonymous_mb for it in usages), 1)
             roles[role]["descriptors"] = max(it.descriptors for it in usages)
         events = {name: count - before.status.counters.get(name, 0) for name, count in self.status.counters.items()}
-        redials = sum(node.detail["dials"] - 1 for node in self.status.nodes)
+        dials = {"dials_before": before.dials, "dials": self.dials - before.dials}
         queries = {name: count for name, count in events.items() if name.startswith(("queries", "stations"))}
-        return {"seconds": round(seconds, 1), "steps": steps, "roles": roles, "redials": redials} | queries
+        return {"seconds": round(seconds, 1), "steps": steps, "roles": roles} | dials | queries
 
 
 def _pss_mb(pid: int) -> float:
