@@ -59,7 +59,7 @@ def test_the_demo_ends_all_that_it_started(tmp_path, number):
         assert_all_ends(process, folder, number)
 
 
-def test_the_demo_restarts_the_dead_and_leaves_the_stopped(tmp_path):
+def test_the_demo_restarts_the_dead_and_the_frozen(tmp_path):
     folder = tmp_path / "run"
     with demo(folder, "--nodes", 3, "--ranks", 4, "--cell-size", 2, "--", *CHURN) as (_, run):
         first = ps(folder)
@@ -79,7 +79,7 @@ def test_the_demo_restarts_the_dead_and_leaves_the_stopped(tmp_path):
             os.kill(first[name]["pid"], signal.SIGKILL)
             wait_until(lambda name=name: ps(folder).get(name, first[name]) != first[name])
         wait_for_step(run, run["water"].add("inflow", 1.0).wait().step)
-        assert ps(folder)["station1"] == first["station1"]
+        wait_until(lambda: ps(folder).get("station1", first["station1"]) != first["station1"])
 
 
 @pytest.mark.parametrize("gateways", [1, 3])

@@ -19,6 +19,7 @@ from livesteer.front.server import Front
 from livesteer.gateway import Caller
 from livesteer.gateway.presence import Presence
 from livesteer.gateway.subscriptions import Subscriptions
+from livesteer.gateway.waits import Waits
 from livesteer.log import CommandLog, Refused, Submission
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.model.cluster import Cluster, split_address
@@ -107,6 +108,9 @@ class FakeGateway:
         for task in list(self._tasks):
             task.cancel()
         await self.log.close()
+
+    def waits(self) -> dict[str, Waits]:
+        return {"query": Waits("queries"), "ack": Waits("commands")}
 
     def status(self, id: int = 0) -> api.Status:
         nodes = [api.NodeStatus("node0", [0, 1], "station0", "ok"), api.NodeStatus("node1", [2, 3], None, "silent")]

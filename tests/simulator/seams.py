@@ -62,7 +62,7 @@ _SIMULATED = (
 )
 _CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
 _LANE_TURN_S = 0.7
-_BULK = ("agent.agent.BulkPort", "gateway.gateway.BlobStore")
+_BULK = ("agent.agent.BulkPort", "gateway.gateway.BlobStore", "gateway.gateway.DataDisk")
 
 
 class _NoBulk:

@@ -33,14 +33,15 @@ def _call(what: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
 
 @click.command()
 @click.option("--nodes", is_flag=True, help="Also list every node, with its agent's own figures.")
+@click.option("--health", is_flag=True, help="Exit with 3 only if users are not being served.")
 @connected
-def status(run: Run, as_json: bool, nodes: bool) -> None:
+def status(run: Run, as_json: bool, nodes: bool, health: bool) -> None:
     """Show the step, steering's overhead, and anything that is slow or wrong. Exits with 3 if a person is needed."""
     from livesteer.cli import client_output as output
 
     found = run.status(nodes)
     output.print_json(found) if as_json else output.show_status(found, nodes)
-    if found.needs_person:
+    if found.unserved if health else found.needs_person:
         raise SystemExit(3)
 
 

@@ -103,6 +103,7 @@ def show_status(status: api.Status, nodes: bool) -> None:
         *(("slow", status.slow[name]) for name in slow[:NAMES_SHOWN_MAX]),
         ("slow", _some(slow[NAMES_SHOWN_MAX:])),
         ("advice", status.advice),
+        ("not served", _some([it for it in status.unserved if it not in (*status.problems, *reasons)])),
         ("needs a person", _some(list(reasons))),
     ]
     table(row for row in rows if row[1])

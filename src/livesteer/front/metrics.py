@@ -4,13 +4,16 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from itertools import accumulate
 from typing import Any
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
+from prometheus_client.utils import floatToGoString
 
 from livesteer.front.connections import Connections
+from livesteer.gateway import waits
 from livesteer.wire import api
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -47,6 +50,7 @@ class _Figures(Collector):
             ("commands_applied", "The index of the newest applied command", status.applied),
             ("problems", "Problems that `livesteer status` lists", len(status.problems)),
             ("needs_person", "Reasons for which the run needs a person", len(status.needs_person)),
+            ("unserved", "Reasons for which this gateway's users are not being served", len(status.unserved)),
             ("slow_parts", "Nodes, stations, gateways and disks that are slow", len(status.slow)),
             ("connections", "Open connections on the public port", len(connections.open)),
             ("client_bytes", "Memory held for clients' requests and replies", held),
@@ -75,8 +79,18 @@ class _Figures(Collector):
         yield _family(gauge, "stations", "Stations in each state", "state", Counter(status.stations.values()))
         yield _family(gauge, "holding_up", "Nodes that hold up the step", "node", Counter(status.holding_up))
         yield _family(gauge, "pieces", "Pieces of each object", "object", status.pieces)
+        for kind, doc in (("query", "A query's wait in this gateway"), ("ack", "A command's wait for its ack there")):
+            yield _histogram(f"{kind}_wait_seconds", f"{doc}, by outcome", connections.gateway.waits()[kind])
         yield _family(counter, "gateway_events", "What the gateway has done", "event", connections.gateway.counters)
         yield _family(counter, "port_events", "What the public port has seen", "event", connections.counters)
+
+
+def _histogram(name: str, doc: str, found: waits.Waits) -> Metric:
+    family = HistogramMetricFamily(f"livesteer_{name}", doc, labels=["outcome"])
+    for outcome, counts in found.counts.items():
+        buckets = zip(map(floatToGoString, waits.BOUNDS_S), accumulate(counts), strict=True)
+        family.add_metric([outcome], list(buckets), found.sums_s[outcome])
+    return family
 
 
 def _family(kind: Any, name: str, doc: str, label: str, values: Mapping[str, float]) -> Metric:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import mimetypes
 import re
 import uuid
@@ -52,7 +53,7 @@ from livesteer.model.entries import (
     TRACK,
     Blob,
 )
-from livesteer.model.errors import BadRequest, Incomplete
+from livesteer.model.errors import BadRequest, Incomplete, Unavailable
 from livesteer.model.spec import Param
 from livesteer.views.common import FIELD, REGION
 from livesteer.wire import api, updates
@@ -178,6 +179,7 @@ def make_app() -> web.Application:
             web.get("/api/alarms", _alarms),
             web.put("/api/budget", _budget),
             web.get("/api/ws", _websocket),
+            web.get("/api/health", _health),
             web.get("/metrics", _metrics),
             web.get("/{path:(?!api/).*}", _static),
         ]
@@ -191,9 +193,16 @@ async def _session(request: web.Request) -> web.StreamResponse:
 
 
 async def _status(request: web.Request) -> web.StreamResponse:
-    """Gives the run's health."""
+    """Gives the run's status."""
     options = read_options(dict(request.query), StatusOptions)
     return await json_response(request, await ask(request, api.Inspect(0, options.nodes, options.timeout), options))
+
+
+async def _health(request: web.Request) -> web.StreamResponse:
+    """Gives 200 while this gateway's users are served, and otherwise 503 with the reasons."""
+    if reasons := connection_of(request).all.gateway.status().unserved:
+        raise Unavailable("; ".join(reasons))
+    return await json_response(request, {"served": True})
 
 
 async def _objects(request: web.Request) -> web.StreamResponse:
@@ -498,9 +507,12 @@ async def _metrics(request: web.Request) -> web.StreamResponse:
 
 async def _static(request: web.Request) -> web.StreamResponse:
     """Serves the console."""
+    return await asyncio.to_thread(_read_static, request.match_info["path"] or "index.html")
+
+
+def _read_static(name: str) -> web.Response:
     files = {path.relative_to(STATIC).as_posix(): path for path in STATIC.rglob("*") if path.is_file()}
-    path = files.get(request.match_info["path"] or "index.html")
-    if path is None:
+    if (path := files.get(name)) is None:
         raise web.HTTPNotFound
     kind = {".js": "text/javascript"}.get(path.suffix) or mimetypes.guess_type(path)[0] or "application/octet-stream"
     return web.Response(body=path.read_bytes(), content_type=kind, charset="utf-8" if "text/" in kind else None)

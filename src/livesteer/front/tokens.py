@@ -27,8 +27,8 @@ from pathlib import Path
 import msgspec
 
 from livesteer.front.births import Birth, birth_of, is_same
-from livesteer.front.impatient import Impatient
 from livesteer.log.disk import sync_folder
+from livesteer.log.impatient import Impatient
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.wire import public
 

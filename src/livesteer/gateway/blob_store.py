@@ -30,6 +30,7 @@ import numpy as np
 from livesteer import commands
 from livesteer.log import CommandLog
 from livesteer.log.disk import sync_folder
+from livesteer.log.impatient import Impatient
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable, UsageError
@@ -43,6 +44,8 @@ ORPHAN_S = 1200.0  # an upload that no command names is removed after this; far 
 VERDICT_S, REFUSAL_S, VERDICTS_MAX = 300.0, 10.0, 1024
 _PEER_S = 3.0
 _FOLLOW_S, _HEAL_TICKS = 0.5, 10
+_GLANCE_S = 0.25  # The event loop waits so long for a look at a file, and not again until that has returned.
+_NO_ANSWER = "this gateway's data folder does not answer"
 logger = logging.getLogger(__name__)
 
 
@@ -61,6 +64,7 @@ class BlobStore:
         self._quota = _quota_bytes()
         self._loop = asyncio.get_running_loop()
         self._threads = ThreadPoolExecutor(16, "blobs")
+        self._disk = Impatient("blobs", _GLANCE_S)
         self._senders = {peer: ThreadPoolExecutor(8, "copies") for peer in self._peers}  # a hung one stops no other
         self._lock, self._reserved = threading.Lock(), 0
         self._lacked = 0  # the size of the last array, if the disk had no room for it
@@ -98,7 +102,7 @@ class BlobStore:
         """An array of a few megabytes. It raises as `vouch` does."""
         self._require(blob)
         try:
-            return np.fromfile(self._folder / blob.digest, blob.dtype).reshape(blob.shape)
+            return self._disk.call(partial(np.fromfile, self._folder / blob.digest, blob.dtype)).reshape(blob.shape)
         except OSError as error:
             raise Unavailable(f"this gateway can't read its copy of {blob.param}") from error
 
@@ -122,7 +126,9 @@ class BlobStore:
             raise Unavailable(f"{blob.param} is still being stored on the gateways")
         summary = verdict.result()
         try:
-            stored = (self._folder / blob.digest).stat().st_size
+            stored = self._disk.call((self._folder / blob.digest).stat).st_size
+        except TimeoutError:
+            raise Unavailable(_NO_ANSWER) from None
         except OSError as error:
             del self._verdicts[blob.digest, blob.dtype]
             raise Unavailable(f"this gateway has lost its copy of {blob.param}") from error
@@ -150,7 +156,7 @@ class BlobStore:
         """Have a synced copy here, from another gateway if need be."""
         blobs.size_of(blob)
         with contextlib.suppress(FileNotFoundError):
-            return os.utime(self._folder / blob.digest)
+            return await self._loop.run_in_executor(self._threads, self._renew, self._folder / blob.digest)
         await asyncio.shield(self.heal(blob))
 
     async def hand_to(self, peer: int) -> None:
@@ -178,8 +184,12 @@ class BlobStore:
         return self._pulls[blob.digest]
 
     def has(self, blob: Blob) -> bool:
+        """For the event loop."""
         blobs.size_of(blob)
-        return (self._folder / blob.digest).exists()
+        try:
+            return self._disk.call((self._folder / blob.digest).exists)
+        except TimeoutError:
+            raise Unavailable(_NO_ANSWER) from None
 
     def send(self, blob: Blob, offset: int, stream: socket.socket) -> None:
         """Blocks. A copy that has gone bad is removed once it has been read, so that the next try gets a sound one."""
@@ -252,7 +262,7 @@ class BlobStore:
                 blobs.copy(stream, blob, partial(_write_through, file))
                 file.flush()
                 os.fsync(fd)
-            if not self.has(blob):
+            if not (self._folder / blob.digest).exists():
                 self._brought.add(blob.digest)
             os.replace(draft, self._folder / blob.digest)
         finally:
@@ -363,8 +373,11 @@ class BlobStore:
                     await self._tend(read)
 
     async def _tend(self, read: int) -> None:
-        files = self._files()
-        if self._lacked and shutil.disk_usage(self._folder).free >= self._lacked + FREE_BYTES_MIN:
+        files = await self._in_thread(self._files)
+        if (
+            self._lacked
+            and (await self._in_thread(shutil.disk_usage, self._folder)).free >= self._lacked + FREE_BYTES_MIN
+        ):
             self._lacked = 0
         absent = 0
         for digest in self._logged.keys() - {name for name, _, _ in files}:
@@ -376,10 +389,19 @@ class BlobStore:
         self._brought.difference_update(self._logged)
         if orphans := [name for name, _, at in files if name in self._brought and at < time.time() - ORPHAN_S]:
             await self._log.refresh()
-            for path in (self._folder / name for name in orphans if read == len(self._log.with_arrays)):
-                if path.stat().st_mtime < time.time() - ORPHAN_S:
-                    path.unlink()
-                    self._brought.discard(path.name)
+            for name in (it for it in orphans if read == len(self._log.with_arrays)):
+                await self._in_thread(self._remove_orphan, self._folder / name)
+
+    def _remove_orphan(self, path: Path) -> None:
+        with self._lock:
+            if path.stat().st_mtime < time.time() - ORPHAN_S:
+                path.unlink()
+                self._brought.discard(path.name)
+
+    def _renew(self, path: Path) -> None:
+        """A file is either removed first, or is no orphan for a long while."""
+        with self._lock:
+            os.utime(path)
 
 
 def _write_through(file: Any, data: memoryview) -> None:

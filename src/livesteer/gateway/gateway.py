@@ -6,6 +6,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -18,6 +19,7 @@ from livesteer.gateway.budgets import Budgets
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.commands import Commands
 from livesteer.gateway.confirmed import Confirmed
+from livesteer.gateway.data_disk import DataDisk
 from livesteer.gateway.feed import LogFeed, OwnFeed
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.forwarded_writes import ForwardedWrites
@@ -38,6 +40,7 @@ from livesteer.gateway.topology import Mover
 from livesteer.gateway.track_copies import TrackCopies
 from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks
+from livesteer.gateway.waits import Waits
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
@@ -65,6 +68,7 @@ class Gateway:
         self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}
         self.seed: Path | None = None  # The run has been restored from this backup.
         self.presence = Presence(cluster, index)
+        self.ack_waits = Waits("commands")
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
         self._log_unread = log.is_unread
@@ -89,6 +93,7 @@ class Gateway:
         self.run_state.budget = self.budget
         self.gathers = Gathers(cluster, self.run_state, self.queries, self.tallies, self._confirmed, self.counters)
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
+        self.data_disk = DataDisk(self.folder)
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
         self._tickets = Tickets(cluster, log, self.recorder)
         self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
@@ -123,6 +128,7 @@ class Gateway:
         self.presence.close()
         self._blob_server.close()
         self.blobs.close()
+        self.data_disk.close()
         for task in self._tasks:
             task.cancel()
 
@@ -141,6 +147,7 @@ class Gateway:
                     return self.queries.submit(caller, request, respond)
                 self.spawn(self._serve(caller, request, respond, timeout_s))
             elif type(request) is api.Submit:
+                respond = partial(self._note_ack, caller, self._loop.time(), respond)
                 run_state = self.run_state
                 if (
                     claims.is_unheard(run_state, request.seen)
@@ -198,6 +205,9 @@ class Gateway:
         schedulers = self.queries.admission.scheduler, self.commands.bills.scheduler
         waits = [it for scheduler in schedulers for it in scheduler.held_back().items()]
         return {str(user) or "the gateway": wait_s for user, wait_s in sorted(waits, key=lambda it: it[1])}
+
+    def waits(self) -> dict[str, Waits]:
+        return {"query": self.queries.waits, "ack": self.ack_waits}
 
     def is_short(self) -> bool:
         return self.queries.admission.is_short or self.commands.bills.scheduler.is_short
@@ -267,6 +277,10 @@ class Gateway:
         elif isinstance(message, tree.Lacking):
             self.past.collector.give_up(message)
             self.past.leftovers.give_up(message)
+
+    def _note_ack(self, caller: Caller, arrived_at: float, respond: Respond, response: api.Response) -> None:
+        respond(response)
+        self.ack_waits.note(caller.user, response, arrived_at, self._loop.time())
 
     async def _ask_nodes(self) -> Any:
         found, _ = await self.tallies.ask_nodes(self.run_state.attempt, details.PATH, {}, 3 * self.cluster.silence_s)

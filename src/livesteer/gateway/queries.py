@@ -23,6 +23,7 @@ from livesteer.gateway.lanes import NEXT_BOUNDARY, Lanes
 from livesteer.gateway.planning import NotReady
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
+from livesteer.gateway.waits import Waits
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Ended, Overloaded, RankDied, SteeringError, Unavailable
 from livesteer.model.view import VIEW_ERRORS, blame
@@ -39,6 +40,7 @@ logger = logging.getLogger(__name__)
 class Queries:
     def __init__(self, cluster: Cluster, run_state: RunState, tallies: Tallies, counters: Counter[str]) -> None:
         self.admission = Admission(run_state, len(cluster.gateways))
+        self.waits = Waits("queries")
         self._nodes = len(cluster.nodes)
         self._run_state = run_state
         self._counters = counters
@@ -116,6 +118,8 @@ class Queries:
         self.set_aside(flight, 0)
         flight.enter(DONE)
         flight.respond(response)
+        if flight.request.step_min < 0 and not (flight.path or flight.caller.is_patient):  # Those choose to wait.
+            self.waits.note(flight.caller.user, response, flight.arrived_at, self._loop.time())
 
     def fail(self, flight: Flight, error: BaseException) -> None:
         if not isinstance(error, SteeringError):

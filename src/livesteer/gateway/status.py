@@ -8,10 +8,12 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 from livesteer.budget.allowance import KINDS
 from livesteer.gateway.blob_store import BlobStore
+from livesteer.gateway.data_disk import DataDisk
 from livesteer.gateway.past.service import Past
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.slow_parts import Survey
+from livesteer.gateway.waits import Waits
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.model.release import OURS, Release, refusal
@@ -51,12 +53,15 @@ class Source(Protocol):
     children: Children
     recorder: Recorder
     blobs: BlobStore
+    data_disk: DataDisk
     past: Past
     counters: Counter[str]
 
     def budget(self) -> float: ...
 
     def held_back(self) -> dict[str, float]: ...
+
+    def waits(self) -> dict[str, Waits]: ...
 
     def is_short(self) -> bool: ...
 
@@ -75,9 +80,10 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     state, (pieces, pieces_step) = _state(run_state), run_state.counts()
     deaths = [death for it in run_state.members for death in it.dead] if state == "dead" else []
     releases = dict(sorted((gateway.children.releases() | {f"gateway{gateway.index}": OURS}).items()))
+    stoppages = [gateway.recorder.broken, log.problem, log.store.stoppage]  # No command is acked.
     troubles = [
-        gateway.recorder.broken,
-        log.problem,
+        *stoppages,
+        gateway.data_disk.problem,
         gateway.blobs.problem,
         *log.store.ailments,
         *(f"ranks declare {it!r} differently" for it in run_state.disputed),
@@ -137,6 +143,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         may_pause=cluster.allow_pause,
         unsaved=gateway.unsaved(),
         leaving_out=gateway.past.leaving_out(),
+        unserved=_unserved(gateway, state, stoppages, now),
         versions={name: it.version for name, it in releases.items()},
     )
 
@@ -178,6 +185,14 @@ def _losses(run_state: RunState, state: str, roles: dict[str, str], now: float) 
     if state == "stalled" and stalled_s > max(_HUNG_S, _HUNG_STEPS * run_state.vitals.step_s):
         losses.append(f"no step has finished for {stalled_s:.0f} s")
     return losses
+
+
+def _unserved(gateway: Source, state: str, stoppages: list[str], now: float) -> list[str]:
+    """A lost station or log member costs users nothing, and nor does a node that is back before queries give it up."""
+    run_state = gateway.run_state
+    is_passing = state != "dead" and run_state.heard != run_state.everyone and not run_state.given_up(now)
+    losses = [] if is_passing else _losses(run_state, state, {}, now)
+    return [*filter(None, [*losses, *stoppages, *(it.shortage(now) for it in gateway.waits().values())])]
 
 
 def _first(deaths: list[tree.Death]) -> int | None:

@@ -64,8 +64,8 @@ class Mover:
         A lone gateway has nobody to give them to. Its successor shows that it shares them, by leaving a file there.
         """
         if len(self._cluster.gateways) == 1:
-            for probe in self._stores[1].folder.glob(f"{topology.PROBE}*"):
-                return probe.unlink(missing_ok=True)
+            for probe in await asyncio.to_thread(list, self._stores[1].folder.glob(f"{topology.PROBE}*")):
+                return await asyncio.to_thread(probe.unlink, missing_ok=True)
             raise Unavailable(topology.NOT_SHARED)
         if not self._handing or self._handing.done():
             staying = [at for at, it in enumerate(self._cluster.gateways) if it == wanted.gateways[at]]

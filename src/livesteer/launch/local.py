@@ -465,7 +465,9 @@ class LocalCluster:
         return path.read_text(errors="replace") if path.exists() else ""
 
     def signal(self, name: str, number: int) -> int | None:
-        """Returns the pid that got the signal, if any did."""
+        """Returns the pid that got the signal, if any did. A role that this stops is not restarted as frozen."""
+        if number in (signal.SIGSTOP, signal.SIGCONT) and name in self._jobs:
+            self._supervisor(name).amend(name, may_freeze=number == signal.SIGSTOP)
         if (pid := self.pid(name)) and name in self._simulations:
             self.signal_simulation(number, name)
         elif pid:

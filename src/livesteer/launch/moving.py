@@ -205,4 +205,4 @@ async def tell_former_gateways(folder: Path, cluster: Cluster) -> None:
                 await asyncio.gather(*(tell(former, it.tree) for it in former.gateways))
                 await asyncio.to_thread(path.unlink)
 
-    await asyncio.gather(*map(tell_all, folder.glob("former-*.json")))
+    await asyncio.gather(*map(tell_all, await asyncio.to_thread(list, folder.glob("former-*.json"))))

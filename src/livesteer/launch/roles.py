@@ -29,6 +29,7 @@ from livesteer.launch import process_list, system, topology
 from livesteer.launch.folder import private_folder, run_folder
 from livesteer.log.disk import try_lock
 from livesteer.log.fence import SUPERSEDED
+from livesteer.log.impatient import Worker
 from livesteer.model.cluster import Cluster, load_cluster, split_address
 from livesteer.model.errors import UsageError
 from livesteer.model.kinds import TRAITS
@@ -83,9 +84,23 @@ class Role(Struct, frozen=True):
 InUse = Callable[[], Awaitable[bool]]  # whether the simulation still needs a role
 
 
-def log_as(name: str) -> None:
+class _Output:
+    """A role's standard error, written on a thread. It may be a file on a disk that hangs, or a pipe that is full."""
+
+    def __init__(self) -> None:
+        self._worker = Worker("output")
+
+    def write(self, text: str) -> None:
+        self._worker.submit(partial(os.write, 2, text.encode(errors="backslashreplace")))
+
+    def drain(self) -> None:
+        with suppress(TimeoutError):
+            self._worker.submit(bool).result(LAST_WORDS_S)
+
+
+def log_as(name: str, output: _Output | None = None) -> None:
     layout = f"%(asctime)s.%(msecs)03d {name} %(levelname)s %(message)s"
-    logging.basicConfig(format=layout, datefmt="%Y-%m-%d %H:%M:%S", force=True)
+    logging.basicConfig(format=layout, datefmt="%Y-%m-%d %H:%M:%S", stream=output, force=True)
     level = os.environ.get("LIVESTEER_LOG_LEVEL", "INFO").upper()
     if level not in logging.getLevelNamesMapping():
         raise UsageError(f"LIVESTEER_LOG_LEVEL is {level!r}; use DEBUG, INFO, WARNING or ERROR")
@@ -116,16 +131,19 @@ def hold_port(role: Role) -> None:
             port_secret()
 
 
-def run(role: Role) -> None:
+def run(role: Role, keep_beating: Callable[[], None] = lambda: None) -> None:
     """Call `preload` first."""
     os.umask(0o077)
-    log_as(role.name)
+    log_as(role.name, output := _Output())
     cluster = load_cluster(role.cluster_folder or role.folder)
     _check_slot(role, cluster)
     if role.kind != "log" and not role.crowded:
         system.use_huge_pages()
-    uvloop.run(_until_signalled(role, cluster))
-    logger.info("ended")
+    try:
+        uvloop.run(_until_signalled(role, cluster, keep_beating))
+        logger.info("ended")
+    finally:
+        output.drain()
 
 
 def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -135,10 +153,11 @@ def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) 
         loop.default_exception_handler(context)
 
 
-async def _until_signalled(role: Role, cluster: Cluster) -> None:
+async def _until_signalled(role: Role, cluster: Cluster, keep_beating: Callable[[], None]) -> None:
     """A signal also ends a role that is still starting, such as a gateway that waits for its log."""
     loop, asked, ordered = asyncio.get_running_loop(), asyncio.Event(), asyncio.Event()
     loop.set_exception_handler(report_loop_error)
+    keep_beating()
     loop.add_signal_handler(signal.SIGTERM, asked.set if role.linger_s else ordered.set)
     loop.add_signal_handler(signal.SIGINT, ordered.set)
     uses: list[InUse] = []

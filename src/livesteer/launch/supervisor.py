@@ -5,7 +5,7 @@ milliseconds, and a thousand fit on one machine. The supervisor has one thread, 
 
 Nothing outlives its owner. The owner holds one end of a socket; when that closes, however the owner died, the
 supervisor ends the owner's simulations, then its own descendants, and removes their shared memory. If the supervisor is
-killed, the kernel kills its children. A child that is only stopped is left alone.
+killed, the kernel kills its children. A role that has frozen is killed and started again; see watchdog.py.
 """
 
 from __future__ import annotations
@@ -30,6 +30,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.launch import family, process_list, roles, system
+from livesteer.launch.watchdog import Heartbeat, Watchdog
 from livesteer.model.errors import SteeringError, UsageError
 
 GRACE_S = 3.0  # from SIGTERM to SIGKILL
@@ -52,6 +53,7 @@ class Job(Struct, frozen=True):
     cores: list[int] = []
     output: str | None = None  # a file for both stdout and stderr
     restart: bool = False
+    may_freeze: bool = False  # A role that is stopped on purpose is left so.
 
 
 class JobState(Struct):
@@ -95,6 +97,7 @@ class Supervisor:
         self._jobs: dict[str, Job] = {}
         self._running: dict[int, tuple[str, float]] = {}
         self._due: dict[str, float] = {}
+        self._watchdog = Watchdog()
         self._ending = False
         self._lingering = False  # it is ending, and its roles may still be serving the simulation
         self._unread = b""
@@ -126,13 +129,13 @@ class Supervisor:
             selector.register(self._control, selectors.EVENT_READ)
         try:
             while not self._ending and (self._control or self._running or self._due):
-                wait_s = max(0.0, min(self._due.values()) - time.monotonic()) if self._due else None
-                if wanted:
-                    wait_s = _ASK_S if wait_s is None else min(wait_s, _ASK_S)
-                ready = [key.fileobj for key, _ in selector.select(wait_s)]
+                wait_s = min([self._watchdog.due_at, *self._due.values()]) - time.monotonic()
+                ready = [key.fileobj for key, _ in selector.select(min(wait_s, _ASK_S) if wanted else wait_s)]
                 if self._woken in ready:
                     os.read(self._woken, 4096)
                 self._reap()
+                if time.monotonic() >= self._watchdog.due_at:
+                    self._kill_the_frozen()
                 for job in wanted() if wanted else ():
                     if job.name not in self._jobs and not self._ending:
                         self.start(job)
@@ -151,16 +154,23 @@ class Supervisor:
             return
         if job.role:
             roles.hold_port(job.role)
-        parent = os.getpid()
+        parent, heartbeat = os.getpid(), self._watchdog.watch(job.name)
         # Blocked across the fork, so that a signal meant for the child never runs the supervisor's handler there.
         signal.pthread_sigmask(signal.SIG_BLOCK, roles.END_SIGNALS)
         try:
-            child.pid = os.fork() or self._become(job, parent)
+            child.pid = os.fork() or self._become(job, parent, heartbeat)
         finally:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, roles.END_SIGNALS)
         self._running[child.pid] = (job.name, time.monotonic())
         if job.role:
             process_list.register(Path(job.role.folder), job.role.process(child.pid))
+
+    def _kill_the_frozen(self) -> None:
+        jobs = [(job, pid) for pid, (name, _) in self._running.items() if not (job := self._jobs[name]).may_freeze]
+        watched = {job.name: (pid, job.role.kind) for job, pid in jobs if job.role and job.restart}
+        for name in self._watchdog.frozen(watched):
+            os.kill(watched[name][0], signal.SIGKILL)
+            logger.warning("%s was frozen, and has been killed", name)
 
     def _start_those_due(self) -> None:
         for name in [name for name, due in self._due.items() if due <= time.monotonic()]:
@@ -174,7 +184,7 @@ class Supervisor:
             logger.error("cannot start %s: %s", name, error)
             self._due[name] = time.monotonic() + PAUSE_S_MAX
 
-    def _become(self, job: Job, parent: int) -> NoReturn:
+    def _become(self, job: Job, parent: int, heartbeat: Heartbeat) -> NoReturn:
         code = 1
         try:
             system.die_with(parent)
@@ -185,7 +195,7 @@ class Supervisor:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, roles.END_SIGNALS)
             for descriptor in self._private:
                 os.close(descriptor)
-            _run(job)
+            _run(job, heartbeat)
             code = 0
         except (SteeringError, OSError) as error:
             print(f"{job.name}: {error}", file=sys.stderr)
@@ -273,7 +283,7 @@ class Supervisor:
             self._reap()
 
 
-def _run(job: Job) -> None:
+def _run(job: Job, heartbeat: Heartbeat) -> None:
     if job.output:
         output = os.open(job.output, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         os.dup2(output, 1)
@@ -285,7 +295,7 @@ def _run(job: Job) -> None:
         signal.signal(signal.SIGPIPE, signal.SIG_DFL)
         os.execvpe(job.argv[0], job.argv, job.env)
     system.name_process(job.name)
-    roles.run(job.role)
+    roles.run(job.role, heartbeat.keep_beating)
 
 
 def describe_exit(code: int) -> str:

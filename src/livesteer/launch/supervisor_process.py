@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.supervisor import Answer, End, Instruction, Job, JobState, ListProcesses, Setup, Start
@@ -76,6 +77,10 @@ class Supervision:
     def start(self, job: Job) -> None:
         self._ask(Start(job))
         self._wanted[job.name] = job
+
+    def amend(self, name: str, may_freeze: bool) -> None:
+        if (job := self._wanted.get(name)) and job.may_freeze != may_freeze:
+            self.start(replace(job, may_freeze=may_freeze))
 
     def end(self, name: str, number: int) -> None:
         self._wanted.pop(name, None)

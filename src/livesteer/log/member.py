@@ -22,6 +22,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import secrets
+import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -59,6 +60,7 @@ AUDIT_S, AUDIT_SHARE = 60.0, 0.02  # a voter reads its own copy this often, and 
 REREAD_S = 10.0
 FINISH_S = 8.0  # for a witness that is asked to end; a role has 10 s
 RENOTE_S = 2.0  # a note counts only while etcd's last two journal files, of 64 MB each, reach back to it
+FULL_BYTES = 128 << 20  # etcd can't start without room for two journal files.
 _BLOCKED = (
     "waits, since too few disks are sound, and those that can't be read may hold acked commands; "
     "mend them, or move their data folders away to do without them"
@@ -306,6 +308,13 @@ class Member:
                 self._readings[data] = None
         return self._readings[data]
 
+    def _why_waiting(self) -> str:
+        """Gateways put this in the status."""
+        with suppress(OSError):
+            if (free := shutil.disk_usage(self._disk.home).free) < FULL_BYTES:
+                return f"its disk is full, with {free >> 20} MiB free in {self._disk.home}"
+        return "this member is waiting for the others"
+
     @asynccontextmanager
     async def _waiting(self) -> AsyncIterator[None]:
         """Holds etcd's client port, which also shows that no earlier etcd of this member is alive."""
@@ -325,7 +334,7 @@ class Member:
                     places = max(places, report.places, key=lambda it: it.version)
                 response = web.Response(body=msgspec.json.encode(replace(report, places=places)))
             else:
-                response = web.Response(status=503, text="this member is waiting for the others")
+                response = web.Response(status=503, text=await asyncio.to_thread(self._why_waiting))
             response.force_close()  # a connection that is still shaking hands when the wait ends outlives it
             return response
 

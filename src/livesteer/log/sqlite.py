@@ -28,7 +28,7 @@ from livesteer.log.sqlite_files import (
     marks_of,
     reading,
 )
-from livesteer.log.store import READ_RECORDS_MAX, Store, page
+from livesteer.log.store import HUNG_S, READ_RECORDS_MAX, Store, page
 from livesteer.log.thread import DiskThread
 from livesteer.model.errors import Unavailable
 
@@ -75,6 +75,7 @@ class SqliteStore(Store):
         self._next: tuple[int, bytes] | None = None  # the position and link that follow the last append
         self._damage = ""
         self._appends_s = [0.0] * 6
+        self._appending_since: float | None = None
 
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
         def timed() -> list[bytes]:
@@ -83,7 +84,17 @@ class SqliteStore(Store):
             self._appends_s = [*self._appends_s[1:], monotonic() - began]
             return found
 
-        return await self._thread.run(timed, hold=True)
+        self._appending_since = monotonic()
+        try:
+            return await self._thread.run(timed, hold=True)
+        finally:
+            self._appending_since = None
+
+    @property
+    def stoppage(self) -> str:
+        if self._appending_since is None or (waited_s := monotonic() - self._appending_since) < HUNG_S:
+            return ""
+        return f"a sync of the command log {self.path} has not returned for {waited_s:.0f} s; check its disk"
 
     @property
     def syncs_s(self) -> dict[str, float]:

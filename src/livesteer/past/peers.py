@@ -88,6 +88,7 @@ class Copies:
         self.is_urgent: Callable[[], bool] = lambda: False  # whether an alarm needs each new turn, kept or not
         self.seed: Path | None = None  # the backup that the run has been restored from
         self._path, self._bytes_max = path_of(folder, cluster.log_id, index), cluster.store_bytes
+        self._was_there = self._path.exists()  # Only this object's own thread makes it later.
         self._peers = [Peer(cluster, it) for it in range(len(cluster.gateways)) if it != index]
         self._loop = asyncio.get_running_loop()
         self._thread: DiskThread | None = None
@@ -110,7 +111,7 @@ class Copies:
 
     @property
     def exists(self) -> bool:
-        return bool(self._thread or self.seed) or self._path.exists()
+        return bool(self._thread or self.seed) or self._was_there
 
     @property
     def unwritten(self) -> list[Turn]:

@@ -622,6 +622,7 @@ class Status(Message):
     unsaved: dict[str, str] = {}
     versions: dict[str, str] = {}  # Each role has its version here, as do ranks that differ from their agent.
     leaving_out: list[int] = []  # The records with these indices are leaving out steps, as the budget is short.
+    unserved: list[str] = []  # These are the reasons why this gateway's users are not being served, if there are any.
 
 
 class SetBudget(Message):

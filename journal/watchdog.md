@@ -1,0 +1,30 @@
+# Restarting a frozen role
+
+## The problem
+
+A stopped agent failed all 193 whole-domain queries for 100 s, under `--supervise` and `tend`. A dead one is back in 50 ms.
+The danger of a cure is a false kill. Hosts have stolen 57% of a core, schedulers suspend whole jobs, and a solver's own view may hold the interpreter's lock for seconds.
+
+## Options
+
+These were weighed on paper. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The parent in the tree reports silence | It can't tell a frozen role from a cut link, and a lone gateway has no parent |
+| A deadline on the wall clock, as in systemd | It fires after every suspension, and on a starved host |
+| No heartbeat: read the main thread's context switches in `/proc` | It costs the role nothing, but a saturated loop never sleeps either, so it looks like a spin |
+| **A shared byte that the loop sets, with `/proc` read only when it is not set** | Chosen |
+
+The supervisor counts its own looks, 2 s apart, so a suspension of any length is one look. A look counts against a role only if the role is stopped or asleep, and used under 0.1 s of CPU time.
+Four in a row kill it. A role that computes is given 20 s of CPU time, which no starved host can run up by waiting.
+A role in an uninterruptible wait is spared, since its successor would wait for the same disk.
+
+etcd's keeper still uses its disk on its event loop. It serves no user, and killing it kills a voter. So it counts as frozen only while it or its etcd is stopped.
+
+## Cost and result
+
+The role and its supervisor each wake once in 2 s. That is one more wake a second on a compute node. Its CPU time was not measured.
+The script that showed the gap now passes in 21 s, its set-up included.
+
+`LocalCluster.stop` tells the supervisor to leave that role alone. Otherwise every older test that freezes a role would have had its fault ended early, on a slow machine.
