@@ -103,7 +103,7 @@ def views_page() -> Iterator[str]:
     for kind, traits in TRAITS.items():
         calls = [(name, view.params, view.doc) for name, view in builtin_views(kind).items()]
         if traits.commands:
-            calls += [(name, params, it.__doc__) for name, (params, it) in code_at(traits.commands).items()]
+            calls += [(name, *it) for name, it in code_at(traits.commands).declared().items()]
         rows = []
         for name, declared, doc in calls:
             params = {key: it for key, it in declared.items() if key != "packed"}  # Only the clients' code sets it.

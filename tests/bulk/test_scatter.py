@@ -12,7 +12,8 @@ import livesteer
 from livesteer.client.bulk.remote import Remote
 from livesteer.client.places import locate
 from livesteer.front.tokens import issue
-from livesteer.model.entries import Blob
+from livesteer.model.entries import Blob, Command
+from livesteer.rank.commands.schedules import Moment, Schedules
 from livesteer.wire import blobs, bulk, secure
 from tests.bulk.helpers import TIMEOUT_S
 from tests.support import wait_until
@@ -141,6 +142,46 @@ def test_a_resumed_run_applies_the_array_again(start_cluster):
         cluster.start_saltmarsh(options, resume=True)
         wait_until(lambda: (status := run.status()).attempt == 3 and (status.step or 0) > step)
         assert_holds(run["water"], rain(1))
+
+
+def test_scheduled_arrays_wait_on_the_nodes_and_outlast_a_resume_and_a_replay(start_cluster):
+    options = [*SMALL, "--checkpoint-every", "1000000"]
+    cluster = start_cluster(nodes=2, ranks=2, saltmarsh=options, settings=OWN_CORES | {"allow_pause": True})
+
+    def write(seed, how):
+        return "water", "write", {"field": "inflow", "value": rain(seed), "resample": "sample", "how": how}
+
+    def advance(steps):
+        step = run.advance(steps).wait().step + steps
+        wait_until(lambda: run.status().step == step)
+
+    with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
+        step = run.pause().wait().step
+        tickets = [run.schedule(*write(1, "set"), at_step=step + 2), run.schedule(*write(9, "add"), at_step=step + 2)]
+        tickets += [run.cancel(tickets[1]), run.schedule([write(2, "max"), write(3, "min")], at_step=step + 2000)]
+        assert {it.wait().status for it in tickets} == {"applied"}
+        advance(2)
+        assert_holds(run["water"], rain(1))
+        run.proceed().wait()
+        assert cluster.end_simulation()["steps"] < step + 2000  # Its checkpoint holds the last schedule.
+        cluster.start_saltmarsh(options, resume=True)
+        wait_until(lambda: (status := run.status()).attempt == 2 and (status.step or 0) > step + 2000)
+        assert_holds(run["water"], np.minimum(np.maximum(rain(1), rain(2)), rain(3)))
+    ended = cluster.end_simulation()
+    argv = [sys.executable, "-m", "saltmarsh", "--ranks", "1", *SMALL, "--steps", str(ended["steps"])]
+    replay = subprocess.run([*argv, "--replay", cluster.export_log()], capture_output=True, text=True, check=True)
+    assert ended["checksum"] in replay.stdout
+
+
+def test_waiting_schedules_may_hold_256_mib_of_arrays():
+    def schedule(mebibytes):
+        action = Command("water#0", "write", {}, blob=Blob("values", "", "<f8", (mebibytes, 1 << 17)))
+        return Command("", "schedule", {"at_step": 9}, parts=(action,))
+
+    waiting, now = Schedules({1: schedule(200)}), Moment(1, None)
+    assert not waiting.objection(schedule(56), now) and "256 MiB" in waiting.objection(schedule(57), now)
+    waiting.remove(1)
+    assert not waiting.objection(schedule(256), now)
 
 
 def test_an_upload_that_is_lost_before_the_ack_is_refused_and_can_be_sent_again(start_cluster, monkeypatch):

@@ -1,13 +1,18 @@
 """On real ranks, `applied` means that the input arrived, and every client says so when it has not."""
 
+import asyncio
 import json
 import sys
 import urllib.request
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pytest
+import shapely
 
+import livesteer
+import livesteer.aio
 from livesteer.model.shortfall import Shortfall
 from tests.support import new_key, wait_until
 from tests.support.still_solver import shell
@@ -41,6 +46,49 @@ def test_a_write_that_falls_short_is_partial_in_every_client(cluster):
     assert "got 100 of the 200 that was asked" in said.stdout
     outcome = post(cluster, "/api/objects/water/commands/add?wait=true", {"field": "depth", "value": 1})["outcome"]
     assert (outcome["status"], outcome["shortfall"]["clipped"]) == ("partial", 100)
+
+
+def test_every_client_writes_numbers_arrays_and_lines(cluster, tmp_path):
+    crest = shapely.LineString([(50, 50), (950, 50)])
+    np.save(tmp_path / "small.npy", np.ones((10, 10)))
+    (tmp_path / "crest.geojson").write_text(shapely.to_geojson(crest))
+    path, large = "/api/objects/water/commands/write?wait=true", np.ones((200, 200))
+
+    async def write_by_asyncio():
+        async with livesteer.aio.connect(cluster.connection, timeout=60) as run:
+            await (await run["water"].write("inflow", 1, crest, "add")).wait()
+
+    with cluster.connect(timeout=60) as run:
+        water = run["water"]
+        run.define("water", "dry", "inflow == 0")
+        water.write("inflow", 4.0, region=crest, how="max", where="dry")
+        water.write("inflow", large, how="add", where="inflow > 0").wait()
+        asyncio.run(write_by_asyncio())
+        for words in (["1", f"region={tmp_path}/crest.geojson"], [f"@{tmp_path}/small.npy", "where=inflow > 0"]):
+            assert shell(cluster, "command", "water", "write", "inflow", *words, "how=add").returncode == 0
+        for more in ({"value": 1, "region": crest.__geo_interface__}, {"value": [[1.0]], "where": "not dry"}):
+            assert post(cluster, path, {"field": "inflow", "how": "add"} | more)["outcome"]["status"] == "applied"
+        water.write("inflow", water.gather("inflow"), how="add").wait()
+        assert water.window("inflow", shape=(10, 10)).value.tolist() == [[20] * 10] + [[0] * 10] * 9
+
+        then = [("water", "write", {"field": "inflow", "value": 3, "region": crest, "how": "min"})]
+        run.alarm("high", "water", "max", {"field": "inflow"}, above=19, then=then)
+        wait_until(lambda: water.max("inflow").value == 3)
+        logged, across = len(run.history()), shapely.LineString([(500, 190), (500, 500)])
+        assert len(run.history(region=across)) == len(run.history(region=across, object="water")) == logged - 2
+        assert len(run.history(region=[0, 500, 9, 509])) == 4  # the arrays, which were written everywhere
+        assert "LineString" in shell(cluster, "history").stdout
+        for wrong, words in [
+            (partial(water.write, "inflow", 1, shapely.LineString([(-9, 0), (-9, 9)])), "wholly outside"),
+            (partial(water.write, "inflow", 1, where="depth >"), "where: "),
+            (partial(water.write, "inflow", large, crest), "only for writing a number"),
+            (partial(water.max, "inflow", region=crest), "only for writing a number"),
+            (partial(water.gather, "inflow", region=crest), "only for writing a number"),
+            (partial(run["wells"].write, "flow", 1, shapely.LineString([(0, 0), (1, 1)])), "only for writing"),
+        ]:
+            with pytest.raises(livesteer.BadRequest, match=words):
+                wrong()
+        assert len(run.history()) == logged
 
 
 def test_a_write_with_nowhere_to_go_changes_nothing(cluster):

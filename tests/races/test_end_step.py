@@ -178,6 +178,17 @@ def test_writes_sets_and_requests_take_no_collective_and_one_proposal(basin, ste
     assert [round(it.trace[outcomes[-1].step][1].mean()) for it in world.job.ranks] == [46, -4, -1, -1]
 
 
+def test_no_kind_of_write_takes_a_collective(basin):
+    world, user = basin()
+    bend = {"type": "Polygon", "coordinates": [[(0, 0), (8, 0), (8, 2), (6, 2), (6, 1.1), (0, 1.1), (0, 0)]]}
+    line = {"type": "LineString", "coordinates": [(0.2, 0.2), (7.7, 1.3)]}
+    forms = [{"value": 1, "region": it} for it in (None, LEFT, bend, line)] + [{"value": np.ones((3, 5))}]
+    options = [{"how": it, "where": where} for it in ("set", "add", "max", "min") for where in (None, "depth > bed")]
+    calls = [("mud", "write", {"field": "depth"} | form | option) for form in forms for option in options]
+    outcomes, added = together(world, user, *calls)
+    assert {it.status for it in outcomes} == {"applied"} and added == 0
+
+
 @pytest.mark.parametrize("call", [own("dig"), own("dig_checked"), own("mark", now=True), add(1, field="bed")], ids=str)
 def test_a_handler_or_a_reaction_takes_one_collective_which_carries_the_dt(basin, call):
     world, user = basin()

@@ -5,6 +5,7 @@ import json
 
 import numpy as np
 import pytest
+import shapely
 
 from livesteer import Region
 from livesteer.log import Submission, export, open_log
@@ -60,6 +61,30 @@ def crest(model):
 
 def levels_in(box):
     return lambda model: int(model.patches.level[model.patches_in(Region.parse(box))].min(initial=4))
+
+
+def test_a_ring_dike_along_a_line_holds_back_a_flood_that_a_thin_polygon_lets_in(tmp_path):
+    """The ground is made flat and dry, and a mound of water is let go around the dike while the mesh changes."""
+    ring, around = shapely.Point(10000, 4000).buffer(1200, quad_segs=3).exterior, [8000.0, 2000.0, 12000.0, 6000.0]
+    inside, outside = shapely.Polygon(ring), shapely.box(*around) - shapely.Polygon(ring).buffer(400)
+
+    def deepest(model):
+        patches = model.patches
+        x, y = model.grid.axes(patches.key, patches.level)
+        depth = (patches.fields["level"] - patches.fields["bed"])[patches.row]
+        is_low = patches.fields["bed"][patches.row] < 14
+        return depth[is_low & shapely.contains_xy(inside, x[:, None], y[..., None])].max()
+
+    depths = {}
+    for name, shape in [("line", shapely.LineString(ring)), ("polygon", ring.buffer(20, quad_segs=1))]:
+        dike = "write", write("", Region.parse(shape, or_line=True).to_wire(), 30.0)[1] | {"how": "max"}
+        flood = write("set", Region.parse(outside).to_wire(), 14.0, "level")
+        (tmp_path / name).mkdir()
+        log = log_of(tmp_path / name, [write("set", around, 10.0), dike, flood])
+        seen, summary = watched(log, deepest, steps=150, patches=600, patch_size=8)
+        depths[name] = max(seen[3:])
+        assert summary["splits"] and summary["merges"]
+    assert depths["line"] == 0 and depths["polygon"] > 0.1
 
 
 @pytest.mark.parametrize("frames", ["lent", "copied", "shared"])

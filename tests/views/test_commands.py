@@ -219,7 +219,7 @@ def test_a_box_whose_edges_fall_on_centres_writes_exactly_the_cells_that_it_cont
         corners = np.nextafter(corners, corners + mesh.rng.integers(-1, 2, corners.shape))
         region = Region(tuple(corners.ravel().tolist()))
         for part in parts if (corners[0] < corners[1]).all() else ():
-            pieces, _, commit, *_ = handlers.set_cells(Target(mesh.spec, part), "u", value, region)
+            pieces, _, commit, *_ = handlers.write_cells(Target(mesh.spec, part), "u", value, region)
             commit()
             own = [patch for patch in mesh.patches if patch.rank == part.rank]
             masks = [region.contains(*np.moveaxis(mesh.centres(patch), -1, 0)) for patch in own]
@@ -242,7 +242,7 @@ def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, ro
     memory = np.zeros(200)
     inside = memory[100 : 100 + np.prod(shape)]
     with contextlib.suppress(IndexError):
-        handlers.set_cells(
+        handlers.write_cells(
             one_patch(Field(writable=True), inside.reshape(shape), row=row), "f", 1.0, Region((0, 0, 1, 1))
         ).commit()
     assert memory.sum() == inside.sum()
@@ -251,5 +251,5 @@ def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, ro
 def test_a_write_does_not_fail_where_the_simulation_has_numpy_raise():
     target = one_patch(Field(writable=True), np.full((1, 4, 4), 1e308))
     with np.errstate(all="raise"):
-        handlers.add_to_cells(target, "f", 1e308, Region((0, 0, 1, 1))).commit()
+        handlers.write_cells(target, "f", 1e308, Region((0, 0, 1, 1)), "add").commit()
     assert (target.part().fields["f"] == np.finfo(float).max).all()

@@ -133,7 +133,7 @@ def as_call(args: dict[str, Any], params: Mapping[str, Param]) -> tuple[list[Any
 def _value(text: str, param: Param) -> Any:
     from livesteer.client.arguments import from_text
 
-    if param.type == "array" and text.startswith("@"):
+    if param.type in ("array", "float") and text.startswith("@"):  # The value of a `write` may be either.
         return _load_array(Path(text[1:]))
     value = from_text(text, param)
     if param.type == "array" and isinstance(value, str):

@@ -230,7 +230,7 @@ class Run:
     ) -> asyncio.Future[Ticket]:
         """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""
         args = compound.group(self.__getitem__, commands)
-        parts = {f"{place}.": call["args"] for place, call in enumerate(args["commands"])}
+        parts = compound.arguments_in({"object": "", "args": args})
         return self._send(api.Call("", GROUP, args), parts, timeout, options)
 
     def schedule(
@@ -249,7 +249,7 @@ class Run:
         The ticket's outcome says whether the plan is in place. The action's own comes later, in the history.
         """
         given = compound.schedule(self.__getitem__, object, command, args, at_step, at_time)
-        return self._send(api.Call("", SCHEDULE, given), {}, timeout, options)
+        return self._send(api.Call("", SCHEDULE, given), compound.arguments_in(given["action"]), timeout, options)
 
     def cancel(
         self, schedule: Any, timeout: float | None = None, **options: Unpack[CommandOptions]

@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Iterable, Mapping
 from copy import deepcopy
+from numbers import Number
 from pathlib import Path
 from typing import Any
 
@@ -73,11 +74,15 @@ def _for_builtin(spec: ObjectSpec, name: str, params: Mapping[str, Param], args:
         if args.keys() == {"field", "value"} and "field" not in params and str(args["field"]) in params:
             args = {str(args["field"]): args["value"]}
         return _sendable(spec, params, args)
+    value = args.get("value")
+    is_number = isinstance(value, Number | str | None) or getattr(value, "ndim", None) == 0
+    if name == "write" and not is_number and args.get("values") is None:  # An array travels as a scatter's does.
+        args["values"] = args.pop("value")
     if type(args.get("values")) not in (np.ndarray, list, type(None)):
         from livesteer.client import put_back  # which loads the exports
 
         args = put_back.unwrapped(spec, args)
-    key = "values" if name == "scatter" else "value"
+    key = "value" if args.get("values") is None else "values"
     meanings.check(key, args.get(key), unit_of_field(spec, args))
     if "values" in args:
         args["values"] = scatters.as_labelled(args["values"])
@@ -165,11 +170,11 @@ def _heeded(spec: ObjectSpec, name: str, kind: str | None, unit: str, args: dict
 def region(spec: ObjectSpec, value: Any, unit: str = "", name: str = "the region") -> Any:
     """The wire form of a box, a name, a Region, GeoJSON, a Shapely geometry or the path of a GeoJSON file."""
     if hasattr(value, "__geo_interface__") and not hasattr(value, "to_wire"):
-        return Region.parse(value).to_wire()
+        return Region.parse(value, or_line=True).to_wire()
     if type(value) not in (str, dict):
         axes.check_position(spec, name, value, unit=unit)
     if isinstance(value, os.PathLike) or (isinstance(value, str) and value.lower().endswith(REGION_SUFFIXES)):
-        return Region.load(Path(value).expanduser()).to_wire()
+        return Region.load(Path(value).expanduser(), or_line=True).to_wire()
     if type(value) in _PLAIN:
         return value
     if hasattr(value, "to_wire"):

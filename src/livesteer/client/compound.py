@@ -90,6 +90,13 @@ def schedule(find: Find, target: Any, command: Any, args: Any, at_step: Any, at_
     return {"action": action, "at_step": int(at_step)}
 
 
+def arguments_in(call: dict[str, Any]) -> dict[str, dict[str, Any]]:
+    """Those of an object's command, or of each command in a group, by the prefix of their uploads' names."""
+    if call["object"]:
+        return {"": call["args"]}
+    return {f"{place}.": it["args"] for place, it in enumerate(call["args"]["commands"])}
+
+
 def tiles(name: str, args: dict[str, Any], spec: ObjectSpec | None = None) -> api.AskTiles:
     meanings.check("limits", args.get("limits"), arguments.unit_of_field(spec, args) if spec else "")
     meanings.check("hours", args.get("hours"), "h")

@@ -1,4 +1,4 @@
-"""Puts the arguments of a built-in scatter in the form that ranks take: a plain array, lowest y first, over a box.
+"""Puts the array of a built-in write in the form that ranks take: a plain array, lowest y first, over a box.
 
 An xarray DataArray says for itself which axis is which, which way each runs, and where it lies. It is written there, or
 refused. Plain arrays are taken as they are.
@@ -15,7 +15,7 @@ from livesteer.model import params
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 from livesteer.model.region import Region
-from livesteer.model.spec import ObjectSpec
+from livesteer.model.spec import ObjectSpec, Param
 
 
 def as_labelled(values: Any) -> Any:
@@ -152,8 +152,7 @@ def on_mesh(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
         return args | {"values": array.values}
     if args.get("extent") is not None:
         raise BadRequest(f"values says for itself where it lies; leave out extent, {axes.PLAIN}")
-    declared = spec.commands["scatter"].params["region"]
-    region = params.drawn_region(spec, "region", declared, spec.domain if given is None else given)
+    region = params.drawn_region(spec, "region", Param(type="region"), spec.domain if given is None else given)
     box = list(Region.from_wire(region).bounds)
     if len(box) < 2 * spec.dim:
         box = [*box[:2], spec.domain[2], *box[2:], spec.domain[5]]

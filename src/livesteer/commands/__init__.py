@@ -5,22 +5,24 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from livesteer.commands import handlers, unstructured
 from livesteer.commands.handlers import Staged
+from livesteer.commands.outlines import Outline
 from livesteer.commands.resampling import CELLS, MEAN, MEANS, METHODS, SAMPLE
-from livesteer.commands.values import limits
-from livesteer.model import crs, params
+from livesteer.commands.values import ADD, CHANGES, SET, limits
+from livesteer.model import crs, geojson, params
 from livesteer.model.coordinates import box, brief, coordinates
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import declared_columns, program_of, resolve
 from livesteer.model.grid import grid_of
 from livesteer.model.kinds import code_at
-from livesteer.model.region import Region
+from livesteer.model.region import Line, Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 from livesteer.model.staggering import stagger_of
 
@@ -50,51 +52,78 @@ _PATCHES = Param(
 _KNOWN = Param(
     type="array", nullable=True, low=0, high=1, doc="For a gather: 0 for each of values that is to be ignored."
 )
+_HOW = Param(SET, type="str", choices=tuple(CHANGES), doc="Set the value, add it, or keep the greater or the lesser.")
+_WHERE = Param(type="str", nullable=True, doc='Write only where this expression holds, such as "depth > 0.05".')
 _STRETCHED = {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE, "extent": _EXTENT}
 _BY_CELL = {"field": _FIELD, "value": _VALUE, "region": _REGION}
-_BY_POINT = {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS}
+_WRITE_DOC = "Write a number or an array to a field: set it, add it, or keep the greater or the lesser."
+_SCATTER_DOC = (
+    "Stretch an array over a region's bounds, lowest y first. By default each cell takes its mean over that cell."
+)
+WRITE = "write"
 
-Builtin = dict[str, tuple[dict[str, Param], Stager]]
-FOR_MESH: Builtin = {
-    "set": (_BY_CELL, handlers.set_cells),
-    "add": (_BY_CELL, handlers.add_to_cells),
-    "scatter": ({**_STRETCHED, "patches": _PATCHES, "known": _KNOWN}, handlers.scatter_cells),
-}
-FOR_CELLS: Builtin = {
-    "set": (_BY_CELL, unstructured.set_values),
-    "add": (_BY_CELL, unstructured.add_to_values),
-    "scatter": (
-        {**_STRETCHED, "resample": replace(_RESAMPLE, choices=METHODS), "at": _AT},
-        unstructured.scatter_values,
-    ),
-}
-FOR_POINTS: Builtin = {
-    "set": (_BY_POINT, handlers.set_points),
-    "add": (_BY_POINT, handlers.add_to_points),
-    "scatter": (
-        {"field": _FIELD, "values": _VALUES, "ids": replace(_IDS, required=True, nullable=False)},
-        handlers.scatter_points,
-    ),
-}
+
+class Writes(NamedTuple):
+    """How a kind of object is written. `set`, `add` and `scatter` are short forms of `write`, and share its stager."""
+
+    stager: Stager
+    of_number: dict[str, Param]
+    of_array: dict[str, Param]
+    place: str = "in a region"
+    scatter_doc: str = _SCATTER_DOC
+
+    def declared(self) -> dict[str, tuple[dict[str, Param], str]]:
+        """Each command's parameters and doc."""
+        either = {name: replace(it, required=False) for name, it in (self.of_array | self.of_number).items()}
+        first = {"field": _FIELD, "value": replace(_VALUE, required=False, doc="A number or an array, in its unit.")}
+        first |= {"region": either["region"], "how": _HOW, "where": _WHERE}
+        return {
+            SET: (self.of_number | {"where": _WHERE}, f"Set a field {self.place}."),
+            ADD: (self.of_number | {"where": _WHERE}, f"Add to a field {self.place}, stopping at the field's limits."),
+            "scatter": (self.of_array | {"where": _WHERE}, self.scatter_doc),
+            WRITE: (first | {name: it for name, it in either.items() if name not in first}, _WRITE_DOC),
+        }
+
+
+FOR_MESH = Writes(handlers.write_cells, _BY_CELL, {**_STRETCHED, "patches": _PATCHES, "known": _KNOWN})
+FOR_CELLS = Writes(
+    unstructured.write_values, _BY_CELL, {**_STRETCHED, "resample": replace(_RESAMPLE, choices=METHODS), "at": _AT}
+)
+FOR_POINTS = Writes(
+    handlers.write_points,
+    {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS},
+    {"field": _FIELD, "values": _VALUES, "ids": replace(_IDS, required=True, nullable=False)},
+    "at the points in a region, or with the given ids",
+    "Give each of some points its own value, or its own row of a field with several components.",
+)
 
 
 def builtin_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
     if not spec.traits.spatial:
         optional = {name: replace(params.typed(param), required=False) for name, param in spec.params.items()}
-        builtin: Builtin = {"set": (optional, handlers.set_parameters)}
-    else:
-        # A field with no `writable` may yet get a setter, and an earlier release's log may have writes to it.
-        may_be_written = any([it.writable is not False and not it.derive for it in spec.fields.values()])
-        builtin = code_at(spec.traits.commands) if may_be_written else {}
+        command = CommandSpec(optional, spec.effects, builtin=True, doc=handlers.set_parameters.__doc__ or "")
+        return {SET: (command, partial(_write, handlers.set_parameters))}
+    # A field with no `writable` may yet get a setter, and an earlier release's log may have writes to it.
+    if not any([it.writable is not False and not it.derive for it in spec.fields.values()]):
+        return {}
     return {
-        name: (CommandSpec(declared, spec.effects, builtin=True, doc=stager.__doc__ or ""), partial(_write, stager))
-        for name, (declared, stager) in builtin.items()
+        name: (CommandSpec(declared, spec.effects, builtin=True, doc=doc), partial(_write, partial(_stage_as, name)))
+        for name, (declared, doc) in code_at(spec.traits.commands).declared().items()
     }
 
 
-def stage(target: Any, name: str, /, **arguments: Any) -> Staged:
-    """What a built-in command of a mesh or point set would do on this rank. Nothing changes until its `commit`."""
-    return code_at(target.spec.traits.commands)[name][1](target, **arguments)
+def stage(target: Any, name: str, /, where: str = "", **arguments: Any) -> Staged:
+    """What a built-in write would do on this rank. Nothing changes until its `commit`.
+
+    The text of `where` is only for the history, since the entry holds its `program`.
+    """
+    if name == ADD:
+        arguments["how"] = ADD
+    return code_at(target.spec.traits.commands).stager(target, **arguments)
+
+
+def _stage_as(name: str, target: Any, /, **arguments: Any) -> Staged:
+    return stage(target, name, **arguments)
 
 
 def _write(stager: Stager, target: Any, /, **arguments: Any) -> int:
@@ -112,12 +141,17 @@ def prepare(
         raise BadRequest(f"{spec.name} has no command {brief(name)}; {params.offer('commands', spec.commands)}")
     declared = command.params
     shapes = {blob.param: blob.shape for blob in uploads}
+    is_write = command.builtin and spec.traits.spatial
+    if is_write and name == WRITE:
+        declared, args = _short_form(spec, declared, args, "values" in shapes)
+    is_array = "values" in declared
     for blob in uploads:
         _check_blob_header(name, declared, args, blob)
         declared = {key: param for key, param in declared.items() if key != blob.param}
     if command.builtin and not spec.traits.spatial:
         return {} if uploads and not args else _new_values(spec, declared, args), command.effects
-    checked = params.check(spec, declared, args)
+    line = params.line_in(spec, args.get("region")) if is_write and not is_array else None
+    checked = params.check(spec, declared, args | {"region": None} if line else args)
     for key, param in declared.items():
         if param.type == "region" and checked[key] is not None and spec.domain:
             _check_overlap(spec, key, Region.from_wire(checked[key]).bounds)
@@ -128,6 +162,10 @@ def prepare(
         writable = [key for key, other in spec.fields.items() if other.takes_writes]
         cure = _TO_ALLOW_WRITES if field.writable is None and not field.derive else ""
         raise BadRequest(f"{checked['field']} cannot be written; {params.offer('writable fields', writable)}{cure}")
+    if line:
+        checked["region"] = _checked_line(spec, checked["field"], line)
+    if (where := checked.pop("where", None)) and not where.isspace():
+        checked |= {"where": where, "program": _program_of_where(spec, checked["field"], where).hex()}
     if checked.get("ids") is not None:
         checked["ids"] = params.check_ids(checked["ids"])
     for blob in uploads:
@@ -141,9 +179,9 @@ def prepare(
     if "patches" in checked or "patches" in shapes:
         _check_patches(spec, checked, shapes)
         checked |= _resampling(spec, checked["field"], checked["resample"])
-    elif name == "scatter" and (checked.get("at") is not None or "at" in shapes):
+    elif is_array and (checked.get("at") is not None or "at" in shapes):
         _check_placed(checked, args, shapes)
-    elif name == "scatter":
+    elif is_array:
         if spec.is_row and "values" in checked and checked["values"].ndim == 1:
             checked["values"] = checked["values"][None]
         _check_scatter(spec, checked, shapes)
@@ -165,7 +203,7 @@ def prepare(
     elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
         raise BadRequest(f"value would be rounded, since it is beyond 2^53; scatter writes {field.dtype} exactly")
     if "values" not in shapes:
-        _check_values(name, checked["field"], field, checked["values" if name == "scatter" else "value"])
+        _check_values(checked.get("how", name), checked["field"], field, checked["values" if is_array else "value"])
     return checked, tuple(dict.fromkeys((*command.effects, *field.effects)))
 
 
@@ -175,10 +213,52 @@ def check_blob(
     """Check the extreme values of an array that `prepare` knew only as a blob, given what that returned."""
     command = spec.commands[name]
     params.check_array(spec, param, command.params[param], array)
-    if command.builtin and name == "scatter" and param == "ids" and not rising:
+    if command.builtin and spec.traits.spatial and "value" not in args and param == "ids" and not rising:
         raise BadRequest("ids must not repeat, and so many must be in rising order")
-    if command.builtin and name == "scatter" and param == "values":
-        _check_values(name, args["field"], spec.fields[args["field"]], array)
+    if command.builtin and spec.traits.spatial and param == "values":
+        _check_values(args.get("how", name), args["field"], spec.fields[args["field"]], array)
+
+
+def _short_form(
+    spec: ObjectSpec, declared: dict[str, Param], args: dict[str, Any], is_uploaded: bool
+) -> tuple[dict[str, Param], dict[str, Any]]:
+    """A `write`'s parameters and arguments, as the short form for a number or that for an array has them."""
+    params.check_names(declared, args)
+    args, writes = {name: it for name, it in args.items() if it is not None}, code_at(spec.traits.commands)
+    if isinstance(args.get("value"), list | tuple | np.ndarray) and "values" not in args:
+        args["values"] = args.pop("value")
+    is_array = is_uploaded or "values" in args
+    declared = (writes.of_array if is_array else writes.of_number) | {"how": _HOW, "where": _WHERE}
+    if unused := [name for name in args if name not in declared]:
+        raise BadRequest(f"a write of {'an array' if is_array else 'a number'} to {spec.name} takes no {unused[0]}")
+    return declared, args
+
+
+def _checked_line(spec: ObjectSpec, field: str, line: Line) -> Any:
+    if not spec.traits.boxes or spec.axes != 2 or stagger_of(spec, field):
+        raise BadRequest(f"{spec.name}.{field} can't be written along a line; {geojson.LINES_ONLY_FOR}")
+    low, high = np.reshape(spec.domain, (2, 1, 2)) * 1.0
+    if not len(Outline(line).crossing((low + high) / 2, (high - low) / 2 * (1 + 1e-12) + grid_of(spec).slack)[0]):
+        raise BadRequest(
+            f"the line is wholly outside {spec.name}: its bounds are {list(line.bounds)}, and the domain is "
+            f"{list(spec.domain)}; check its units and its coordinate system"
+        )
+    return line.to_wire()
+
+
+def _program_of_where(spec: ObjectSpec, field: str, where: str) -> bytes:
+    """With any definitions written out, so that it means the same whenever it runs."""
+    try:
+        formula = resolve(spec, where, is_where=True)
+    except BadRequest as error:
+        raise BadRequest(f"where: {error}") from None
+    own = spec.fields[field].association
+    for name in formula.stored:
+        if (other := spec.fields[name].association) != own:
+            raise BadRequest(f"where reads {name}, which is on {other}, so it can't be tested on {field}'s {own}")
+    if declared_columns(spec, formula.source) > (1,):
+        raise BadRequest(handlers.ONE_CONDITION)
+    return formula.program or program_of(spec, where)
 
 
 def _check_overlap(spec: ObjectSpec, name: str, bounds: tuple[float, ...]) -> None:
@@ -325,7 +405,7 @@ def _check_stretch(spec: ObjectSpec, param: Param, region: Any) -> None:
         )
 
 
-def _check_values(command: str, name: str, field: Field, values: np.ndarray | float) -> None:
+def _check_values(how: str, name: str, field: Field, values: np.ndarray | float) -> None:
     if not isinstance(values, np.ndarray):
         least = most = values
     elif values.size:
@@ -337,7 +417,7 @@ def _check_values(command: str, name: str, field: Field, values: np.ndarray | fl
     low, high = limits(field, np.dtype(field.dtype))
     if np.dtype(field.dtype).kind == "f" and 0 < (size := max(most, -least)) < 1 and not np.array(size, field.dtype):
         raise BadRequest(f"{name} is {field.dtype}, in which {size:g} would become 0")
-    if command == "add":
+    if how == ADD:
         low, high, name = low - high, high - low, f"what is added to {name}"
     params.check_range(name, least, low, None, field.unit)
     params.check_range(name, most, None, high, field.unit)

@@ -1,9 +1,9 @@
-"""What the built-in commands do inside a rank.
+"""Stages the built-in write on a rank, for meshes of boxes and for point sets.
 
-A cell's new value depends only on its old one and its place, so results are the same for any placement. Arguments
-have passed `prepare`. A handler changes nothing: it finds out what the write will do on this rank, and returns that
-with the function that writes, which has nothing left to work out. It announces the edit before it reads any value.
-Its docstring is what clients are shown.
+A cell's new value depends only on its place and on the old values there, so results are the same for any placement.
+Arguments have passed `prepare`. A stager changes nothing: it finds out what the write will do on this rank, and returns
+that with the function that writes, which has nothing left to work out. It announces the edit before it reads any value.
+A number comes as `value`, and an array as `values`.
 """
 
 from __future__ import annotations
@@ -16,21 +16,22 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, may_share_memory, overlapping
-from livesteer.commands.outlines import Crossed, Outline
+from livesteer.commands.outlines import Crossed, Outline, touched
 from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, MIN, SAMPLE, Stretched
 from livesteer.commands.saved import SavedPatches, Taken
-from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
+from livesteer.commands.values import ADD, CHANGES, SET, Target, Write, adds_plainly, put
 from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout
-from livesteer.model.region import Region
+from livesteer.model.region import Line, Region
 from livesteer.model.remote import Remote
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.staggering import stagger_of
 
-_READ, _SET, _ADD = range(3)  # what `_native.sweep` does
+ONE_CONDITION = "where must give one number for each point, and it reads a field with several components"
+_READ, _ACTIONS = 0, {SET: 1, ADD: 2}  # what `_native.sweep` does
 _SWEPT = {name: np.dtype(name) for name in ("float32", "float64")}
 Ghosts = tuple[np.ndarray, np.ndarray]  # some ghost rows, and whether the region holds each one's owner
 
@@ -52,21 +53,47 @@ class Staged(NamedTuple):
 UNTOUCHED = Staged(0, None, lambda: None)
 
 
-def _stage_cells(
+def write_cells(
     target: Target,
     field: str,
-    found: list[PatchCells],
-    change: Change,
-    values: Callable[[PatchCells], Any],
-    shortfall: Shortfall | None = None,
-    announced: bool = False,
+    value: float | None = None,
+    region: Any = None,
+    how: str = SET,
+    program: str = "",
+    values: Any = None,
+    **placing: Any,
 ) -> Staged:
+    if value is None:
+        return _stage_array(Write(target, field, values, how, program), values, region, **placing)
+    return _stage_number(Write(target, field, value, how, program), value, region)
+
+
+def _stage_cells(
+    write: Write, found: list[PatchCells], values: Callable[[PatchCells], Any], announced: bool = False
+) -> Staged:
+    """`values` gives a block's, and may narrow its mask. A block that is left with no cell still counts as a piece."""
     if not found:
-        return UNTOUCHED._replace(shortfall=shortfall) if shortfall else UNTOUCHED
+        return UNTOUCHED._replace(shortfall=write.shortfall) if write.shortfall else UNTOUCHED
+    target, field, change = write.target, write.field, CHANGES[write.how]
     rows = np.array([row for block in found for row in block.rows])
     if not announced:
         target.announce(field, rows)
-    new = list(map(values, found))
+    present, sums_first, new = cache(target.array), _sums_first(write), []  # Announcing may have bound them again.
+
+    def read(block: PatchCells, name: str) -> np.ndarray:
+        return block.within(target.spec.ghosts_of(name)).read(present(name))
+
+    for block in found:
+        if write.condition:
+            block.mask = block.mask & write.allowed(partial(read, block))
+            block.within(target.spec.ghosts_of(field))
+        own = values(block)
+        if write.how != SET:
+            write.foresee(cells := block.read(present(field)), own, block.mask)
+        if sums_first:
+            change(write.declared, cells := cells.copy(), own, True)
+        new.append(cells if sums_first else own)
+    change = put if sums_first else change
 
     def commit() -> None:
         storage = target.edit(field, rows, announced=True)
@@ -75,79 +102,62 @@ def _stage_cells(
                 block.write(storage, own)  # with no need to read them
                 continue
             cells = block.read(storage)
-            change(target.spec.fields[field], cells, own, block.mask)
+            change(write.declared, cells, own, block.mask)
             block.write(storage, cells)
 
-    return Staged(len(rows), shortfall, commit, rows, lambda: found)
+    return Staged(len(rows), write.shortfall, commit, rows, lambda: found)
 
 
-def _find(target: Target, field: str, region: Region, finder: Callable[..., Any] = blocks) -> list[PatchCells]:
+def _sums_first(write: Write) -> bool:
+    """Patches that have values at one place may keep them in one memory. So all sums are made before any is stored."""
+    spec, rules = write.target.spec, write.target.rules
+    return write.how == ADD and (spec.nested or stagger_of(spec, write.field) > 0) and rules >= WHOLE_FORMAT
+
+
+def _find(write: Write, region: Region, finder: Callable[..., Any] = blocks) -> list[PatchCells]:
     """The field's values in a region, less those that are not valid."""
+    target, valid = write.target, write.declared.valid
     if not len(target.layout.level):
         return []
-    spec, valid = target.spec, target.spec.fields[field].valid
-    storages = [target.array(name) for name in (field, valid) if name]
+    tested = write.condition.stored if write.condition else ()
+    storages = [target.array(name) for name in (write.field, valid, *tested) if name]
     stacked = all([not it.is_listed if isinstance(it, Remote) else isinstance(it, np.ndarray) for it in storages])
-    found = finder(spec, target.layout, region, stacked, stagger_of(spec, field))
+    found = finder(target.spec, target.layout, region, stacked, stagger_of(target.spec, write.field))
     for block in found if valid else ():
-        block.keep(block.within(spec.ghosts_of(valid)).read(storages[1]) != 0)
-    ghosts = spec.ghosts_of(field)
+        block.keep(block.within(target.spec.ghosts_of(valid)).read(storages[1]) != 0)
+    ghosts = target.spec.ghosts_of(write.field)
     return [block.within(ghosts) for block in found if block.rows]
 
 
-def _stage_number(target: Target, field: str, change: Change, value: float, region: Region) -> Staged:
+def _stage_number(write: Write, value: float, region: Region) -> Staged:
+    """A plain set or add in a box is swept by a kernel, since most writes are such."""
+    target, field = write.target, write.field
     spec, layout = target.spec, target.layout
     if not len(layout.level):
         return UNTOUCHED
-    is_plain = not isinstance(target.array(field), Remote) and region.is_box and not spec.fields[field].valid
-    dtype = _SWEPT.get(spec.fields[field].dtype) if is_plain else None
-    stagger = stagger_of(spec, field)
-    # Patches that have values at one place may keep them in one memory. So all sums are made before any is stored.
-    sums_first = change is add and (stagger or spec.nested) and target.rules >= WHOLE_FORMAT
+    is_plain = write.how in _ACTIONS and region.is_box and not (write.condition or write.declared.valid)
+    dtype = _SWEPT.get(write.declared.dtype) if is_plain and not isinstance(target.array(field), Remote) else None
     if dtype is not None:
-        if not (inside := cuts(spec, layout, region.bounds, stagger)):
+        if not (inside := cuts(spec, layout, region.bounds, stagger_of(spec, field))):
             return UNTOUCHED
         rows = layout.row.take(np.frombuffer(inside, np.int64)[::CUT_WORDS])
         target.announce(field, rows)
-        cells, action = (rows, inside, spec.ghosts_of(field)), _SET if change is put else _ADD
-        if change is put or (
-            not (sums_first and may_share_memory(target.array(field), rows))
-            and adds_plainly(spec.fields[field], dtype, *_native.sweep(target.array(field), *cells, _READ, 0), value)
+        cells = rows, inside, spec.ghosts_of(field)
+        if write.how == SET or (
+            not (_sums_first(write) and may_share_memory(target.array(field), rows))
+            and adds_plainly(write.declared, dtype, *_native.sweep(target.array(field), *cells, _READ, 0), value)
         ):
 
             def commit() -> None:
-                _native.sweep(target.edit(field, rows, announced=True), *cells, action, value)
+                _native.sweep(target.edit(field, rows, announced=True), *cells, _ACTIONS[write.how], value)
 
-            return Staged(len(rows), None, commit, rows, lambda: _find(target, field, region))
-
-    def sums(block: PatchCells) -> np.ndarray:
-        add(spec.fields[field], new := block.read(present()).copy(), value, True)
-        return new
-
-    found, shortfall, present = _find(target, field, region), None, cache(partial(target.array, field))
-    how: Any = (put, sums) if sums_first else (change, lambda block: value)
-    staged = _stage_cells(target, field, found, how[0], how[1], announced=dtype is not None)
-    if change is add and found:
-        storage = present()  # Announcing the edit may have changed it.
-        for block in found:
-            if short := shortfall_of_add(spec.fields[field], block.read(storage), value, block.mask):
-                shortfall += short
-    return staged._replace(shortfall=shortfall) if shortfall else staged
+            return Staged(len(rows), None, commit, rows, lambda: _find(write, region))
+    found = _find(write, region, touched if isinstance(region, Line) else blocks)
+    return _stage_cells(write, found, lambda block: value, announced=dtype is not None)
 
 
-def set_cells(target: Target, field: str, value: float, region: Region) -> Staged:
-    """Set a field in a region."""
-    return _stage_number(target, field, put, value, region)
-
-
-def add_to_cells(target: Target, field: str, value: float, region: Region) -> Staged:
-    """Add to a field in a region, stopping at the field's limits."""
-    return _stage_number(target, field, add, value, region)
-
-
-def scatter_cells(
-    target: Target,
-    field: str,
+def _stage_array(
+    write: Write,
     values: np.ndarray,
     region: Region,
     resample: str = SAMPLE,
@@ -157,38 +167,37 @@ def scatter_cells(
     known: np.ndarray | None = None,
     finer: np.ndarray | None = None,
 ) -> Staged:
-    """Stretch an array over a region's bounds, lowest y first. By default each cell takes its mean over that cell."""
-    # Log formats 1 to 3 state no `resample`, and sampled. `radians` is the unit of y, if that is a latitude.
-    grid = grid_of(target.spec).staggered(stagger_of(target.spec, field))
+    """Log formats 1 to 3 state no `resample`, and sampled. `radians` is the unit of y, if that is a latitude."""
+    target = write.target
+    grid = grid_of(target.spec).staggered(stagger_of(target.spec, write.field))
     if patches is not None:
         saved = SavedPatches(grid, target.layout, patches, values, known, resample, radians, finer)
-        return _stage_known(target, field, region, saved.take)
+        return _stage_known(write, region, saved.take)
     box = grid.box(region.bounds if extent is None else extent.tolist())
     array = Stretched(grid, values, box, radians)
     if known is not None:
         mask = Stretched(grid, known.reshape(values.shape), box)
-        return _stage_known(target, field, region, partial(_take_known, array, mask, resample))
+        return _stage_known(write, region, partial(_take_known, array, mask, resample))
     if resample in EXTREMES and (target.rules >= EXACT_FORMAT or (region.is_box and extent is None)):
-        return _stage_extremes(target, field, region, array, resample, fills_region=extent is None)
-    found, shortfall = _find(target, field, region), None
+        return _stage_extremes(write, region, array, resample, fills_region=extent is None)
+    found = _find(write, region)
     if resample == CELLS:
         array.check_one_each()
-        return _stage_cells(target, field, found, put, array.one_each)
+        return _stage_cells(write, found, array.one_each)
     if resample == SAMPLE:
-        return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=target.rules > 2))
+        return _stage_cells(write, found, partial(array.sample, forgives_rounding=target.rules > 2))
     is_whole = region.is_box and (extent is None or array.lies_in(region))
-    is_checked = resample == MEAN and (is_whole or target.rules >= WHOLE_FORMAT)
+    is_checked = resample == MEAN and write.keeps_integral and (is_whole or target.rules >= WHOLE_FORMAT)
     if is_checked and region.is_box and not is_whole:  # One that holds no centre has missed.
         is_checked = any(np.diff(grid.span(region.bounds, it), axis=0).all() for it in range(len(grid.scales)))
     if is_checked and region.is_box:
         asked = array if is_whole else Stretched(grid, values, box, radians, grid.box(region.bounds))
-        for block in _find(target, field, region, overlapping):
-            if short := asked.straddled(block, region):
-                shortfall += short
+        for block in _find(write, region, overlapping):
+            write.fall_short(asked.straddled(block, region))
     elif is_checked:
         corners, walls = np.reshape(box, (2, 3)), np.array([grid.low, grid.high])
-        shortfall = InPolygon(values, corners, region, walls).straddled(grid, target.layout)
-    return _stage_cells(target, field, found, put, partial(array.reduce, method=resample), shortfall)
+        write.fall_short(InPolygon(values, corners, region, walls).straddled(grid, target.layout))
+    return _stage_cells(write, found, partial(array.reduce, method=resample))
 
 
 def _take_known(array: Stretched, known: Stretched, method: str, block: PatchCells) -> Taken:
@@ -198,21 +207,23 @@ def _take_known(array: Stretched, known: Stretched, method: str, block: PatchCel
     return array.reduce(block, method), known.reduce(block, MIN) != 0
 
 
-def _stage_known(target: Target, field: str, region: Region, take: Callable[[PatchCells], Taken]) -> Staged:
+def _stage_known(write: Write, region: Region, take: Callable[[PatchCells], Taken]) -> Staged:
     """Cells that have no value are left alone. They fall short, unless they still hold no number."""
-    found, new, lacking = _find(target, field, region), {}, 0
-    for block in found:
-        new[block], known = take(block)
+
+    def values(block: PatchCells) -> np.ndarray:
+        new, known = take(block)
         if not known.all():
-            lacking += int((block.mask & ~known & np.isfinite(block.read(target.array(field)))).sum())
+            lacking = int((block.mask & ~known & np.isfinite(block.read(write.target.array(write.field)))).sum())
+            write.fall_short(Shortfall(lacking=lacking) if lacking else None)
             block.mask = block.mask & known
-    return _stage_cells(target, field, found, put, new.__getitem__, Shortfall(lacking=lacking) if lacking else None)
+        return new
+
+    return _stage_cells(write, _find(write, region), values)
 
 
-def _stage_extremes(
-    target: Target, field: str, region: Region, array: Stretched, method: str, fills_region: bool
-) -> Staged:
-    """It writes to every cell that the region overlaps."""
+def _stage_extremes(write: Write, region: Region, array: Stretched, method: str, fills_region: bool) -> Staged:
+    """A dike must reach every cell that it touches, so this writes to every cell that the region overlaps."""
+    present = cache(write.target.array)
     crossed: dict[int, Crossed] = {}  # by level
 
     def reached(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stagger: int) -> list[PatchCells]:
@@ -225,28 +236,13 @@ def _stage_extremes(
             block.keep(is_reached.repeat(z[0].shape[1], 1) if z else is_reached)
         return [it for it in found if it.rows] if stacked else [it for block in found for it in block.apart()]
 
-    def reduced(block: PatchCells) -> tuple[np.ndarray, np.ndarray]:
-        coverage = array.coverage(block)  # Only whether it is 0 or 1 matters.
-        if crossed:
-            np.multiply(coverage, 0.5, out=coverage, where=crossed[block.level].of(block, True))
-        return array.reduce(block, method), coverage
+    def values(block: PatchCells) -> np.ndarray:
+        coverage, cells = array.coverage(block), block.read(present(write.field))
+        is_partly = (coverage < 1) | (crossed[block.level].of(block, True) if crossed else False)
+        block.mask = block.mask & (coverage > 0)
+        return write.competed(EXTREMES[method], cells, array.reduce(block, method), is_partly)
 
-    found = _find(target, field, region, overlapping if region.is_box and fills_region else reached)
-    return _stage_cells(target, field, found, partial(_put_extremes, method), reduced)
-
-
-def _put_extremes(method: str, field: Any, cells: np.ndarray, reduced: tuple[np.ndarray, ...], where: Any) -> None:
-    """A dike must reach every cell that it touches. Where the array covers part of a cell, the old value competes."""
-    new, coverage = reduced[0].astype(cells.dtype), reduced[1]
-    np.copyto(cells, np.where(coverage < 1, EXTREMES[method](cells, new), new), where=(coverage > 0) & where)
-
-
-def _rows(target: Target, region: Region | None, ids: np.ndarray | None, ghosts: Ghosts | None = None) -> np.ndarray:
-    table = target.part().rows
-    chosen = np.ones(len(table.ids), bool) if region is None else region.contains(*table.positions.T)
-    if ghosts:
-        chosen[ghosts[0]] = ghosts[1]
-    return np.flatnonzero(chosen if ids is None else chosen & np.isin(table.ids, ids))
+    return _stage_cells(write, _find(write, region, overlapping if region.is_box and fills_region else reached), values)
 
 
 def check_components(field: str, values: Any, stored: np.ndarray) -> None:
@@ -254,56 +250,53 @@ def check_components(field: str, values: Any, stored: np.ndarray) -> None:
         raise ValueError(f"values has the shape {values.shape[1:]} for each point, and {field} has {stored.shape[1:]}")
 
 
-def _stage_points(target: Target, field: str, rows: np.ndarray, change: Change, values: Any) -> Staged:
-    return stage_rows(target, field, rows, rows[~target.part().rows.ghost[rows]], change, values)
+def stage_rows(write: Write, rows: np.ndarray, is_owned: np.ndarray, values: Any) -> Staged:
+    """`values` is a number, an array with an item for each of `rows`, or a function of their old values that gives one.
 
-
-def stage_rows(target: Target, field: str, rows: np.ndarray, owned: np.ndarray, change: Change, values: Any) -> Staged:
-    """Ghost rows are written too, so that they go on agreeing with their owners, but only owned ones count."""
+    Ghost rows are written too, so that they go on agreeing with their owners, but only owned ones count.
+    """
     if not len(rows):
-        return UNTOUCHED
+        return UNTOUCHED._replace(shortfall=write.shortfall) if write.shortfall else UNTOUCHED
+    target, field = write.target, write.field
     target.announce(field, rows)
-    stored, declared = target.array(field), target.spec.fields[field]
+    stored, allowed = target.array(field), write.allowed(lambda name: target.array(name)[rows])
+    if np.size(allowed) > len(rows):
+        raise ValueError(ONE_CONDITION)
+    values = values(stored[rows]) if callable(values) else values
     check_components(field, values, stored)
+    # With the rows along the last axis, a number for each of them holds for all of its components.
+    values, allowed = np.transpose(values) if np.ndim(values) else values, np.ravel(allowed)
 
     def commit() -> None:
         new = stored[rows]
-        change(declared, new.T, np.transpose(values) if np.ndim(values) else values, True)
+        CHANGES[write.how](write.declared, new.T, values, allowed)
         target.edit(field, rows, announced=True)[rows] = new
 
-    shortfall = shortfall_of_add(declared, stored[owned], values, True) if change is add and len(owned) else None
-    return Staged(len(owned), shortfall, commit, rows)
+    if write.how != SET:
+        write.foresee(stored[rows].T, values, allowed & is_owned)
+    return Staged(int(is_owned.sum()), write.shortfall, commit, rows)
 
 
-def set_points(
+def write_points(
     target: Target,
     field: str,
-    value: float,
-    region: Region | None,
-    ids: np.ndarray | None,
+    value: float | None = None,
+    region: Region | None = None,
+    ids: Any = None,
+    how: str = SET,
+    program: str = "",
+    values: Any = None,
     ghosts: Ghosts | None = None,
 ) -> Staged:
-    """Set a field at the points in a region, or with the given ids."""
-    return _stage_points(target, field, _rows(target, region, ids, ghosts), put, value)
-
-
-def add_to_points(
-    target: Target,
-    field: str,
-    value: float,
-    region: Region | None,
-    ids: np.ndarray | None,
-    ghosts: Ghosts | None = None,
-) -> Staged:
-    """Add to a field at the points in a region, or with the given ids, stopping at the field's limits."""
-    return _stage_points(target, field, _rows(target, region, ids, ghosts), add, value)
-
-
-def scatter_points(target: Target, field: str, values: np.ndarray, ids: np.ndarray) -> Staged:
-    """Give each of some points its own value, or its own row of a field with several components."""
-    rows, order = _rows(target, None, ids), np.argsort(ids)
-    mine = values[order[np.searchsorted(ids, target.part().rows.ids[rows], sorter=order)]]
-    return _stage_points(target, field, rows, put, mine)
+    table, write = target.part().rows, Write(target, field, values if value is None else value, how, program)
+    chosen = np.ones(len(table.ids), bool) if region is None else region.contains(*table.positions.T)
+    if ghosts:
+        chosen[ghosts[0]] = ghosts[1]
+    rows = np.flatnonzero(chosen if ids is None else chosen & np.isin(table.ids, ids))
+    if value is None:
+        order = np.argsort(ids)
+        values = values[order[np.searchsorted(ids, table.ids[rows], sorter=order)]]
+    return stage_rows(write, rows, ~table.ghost[rows], values if value is None else value)
 
 
 def set_parameters(target: Target, /, **values: Any) -> Staged:

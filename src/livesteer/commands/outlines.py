@@ -13,12 +13,15 @@ from functools import cached_property
 
 import numpy as np
 
-from livesteer.commands.cells import PatchCells
+from livesteer.commands.cells import CUT_WORDS, PatchCells, cuts, overlapping
 from livesteer.commands.polygons import ranges
-from livesteer.model.grid import Grid
-from livesteer.model.region import Region
+from livesteer.model.grid import Grid, grid_of
+from livesteer.model.parts import Layout
+from livesteer.model.region import Line, Region
+from livesteer.model.spec import ObjectSpec
 
 _SHRUNK = 1 - 1e-6  # A cell is shrunk so, lest an outline that runs along its edge be taken to cross it.
+_GROWN = 1 + 1e-9  # For a line it is grown instead, so that rounding loses no edge or corner that the line touches.
 # The outline that a gap cuts off is longer than so many cells, and than so many times the region's width at the gap.
 # So a corner of 20° or more never makes one.
 _CUT_CELLS, _CUT_WIDTHS = 3, 6
@@ -28,12 +31,16 @@ _PAIRS_AT_ONCE = 1 << 14
 
 
 class Outline:
-    """The sides of a flat region. They are numbered ring by ring, and polygon by polygon."""
+    """The sides of a flat region. They are numbered ring by ring, and polygon by polygon. A line's rings are open."""
 
     def __init__(self, region: Region) -> None:
         self.region, polygons = region, region.polygons
         rings = [ring for polygon in polygons for ring in polygon]
-        self.starts, self.ends = np.concatenate(rings), np.concatenate([np.roll(it, -1, 0) for it in rings])
+        if isinstance(region, Line):
+            rings, following = [it[:-1] for it in rings], [it[1:] for it in rings]
+        else:
+            following = [np.roll(it, -1, 0) for it in rings]
+        self.starts, self.ends = np.concatenate(rings), np.concatenate(following)
         self.ring = np.arange(len(rings)).repeat([len(it) for it in rings])
         self.polygon = np.arange(len(polygons)).repeat([len(it) for it in polygons])[self.ring]
         self.bounds = np.array([(it[0].min(0), it[0].max(0)) for it in polygons])  # of each polygon
@@ -150,7 +157,7 @@ class Outline:
 
 
 class Crossed:
-    """The cells of one level that a region's outline runs through, among those of some blocks."""
+    """The cells of one level that a region's outline runs through, or that a line touches, among some blocks'."""
 
     @np.errstate(all="ignore")
     def __init__(self, outline: Outline, grid: Grid, blocks: list[PatchCells]) -> None:
@@ -159,6 +166,8 @@ class Crossed:
         for axis in range(grid.dim):
             edges = grid.edges(blocks[0].level, axis, np.arange(self._first[axis], end[axis] + 1))
             margins = np.diff(edges) * (1 - _SHRUNK) / 2
+            if isinstance(outline.region, Line):
+                margins = np.diff(edges) * (1 - _GROWN) - grid.slack[axis]
             shrunk.append((edges[:-1] + margins, edges[1:] - margins))
         ((lefts, rights), (bottoms, tops), *layers), bounds = shrunk, outline.region.bounds
         sides, rows = ranges(tops.searchsorted(outline.lows[:, 1], "right"), bottoms.searchsorted(outline.highs[:, 1]))
@@ -176,6 +185,37 @@ class Crossed:
         numbers = y * self._width + x
         found = self._numbers[self._numbers.searchsorted(numbers)] == numbers
         return found | self._layers[z[0]] if with_layers and self._layers is not None else found
+
+
+def patches_near(
+    spec: ObjectSpec, layout: Layout, outline: Outline, reach: np.ndarray, first_level: int = 0
+) -> Iterator[tuple[int, np.ndarray]]:
+    """Each level that has patches within `reach` of an outline, along x and y, and their numbers."""
+    grid = grid_of(spec)
+    wider = np.outer((-1, 1), reach + np.array([grid.thickest(0), grid.thickest(1)]))
+    bounds = (np.reshape(outline.region.bounds, (2, 2)) + wider).ravel().tolist()
+    near = np.frombuffer(cuts(spec, layout, bounds, 0), np.int64)[::CUT_WORDS]
+    for level in range(first_level, layout.level[near].max(initial=-1) + 1):
+        own = near[layout.level[near] == level]
+        corners = np.array([layout.lo[own], layout.hi[own]])
+        low, high = np.stack([grid.edges(level, axis, corners[..., axis]) for axis in (0, 1)], -1)
+        if len(own := own[np.unique(outline.crossing((low + high) / 2, (high - low) / 2 + reach)[0])]):
+            yield level, own
+
+
+def touched(spec: ObjectSpec, layout: Layout, line: Line, stacked: bool, stagger: int) -> list[PatchCells]:
+    """The cells of each level that a line touches, if only at an edge or a corner."""
+    grid, outline, found = grid_of(spec), Outline(line), []
+    spare = np.array([grid.thinnest(0), grid.thinnest(1)]) / 4
+    box = Region(tuple((np.reshape(line.bounds, (2, 2)) + np.outer((-1, 1), spare)).ravel().tolist()))
+    for _, own in patches_near(spec, layout, outline, spare):
+        patches = Layout(layout.level[own], layout.lo[own], layout.hi[own], layout.row[own])
+        if blocks := overlapping(spec, patches, box, True, stagger):
+            crossed = Crossed(outline, grid, blocks)
+            for block in blocks:
+                block.keep(crossed.of(block, False))
+            found += blocks
+    return [it for it in found if it.rows] if stacked else [it for block in found for it in block.apart()]
 
 
 def cross(a: np.ndarray, b: np.ndarray) -> np.ndarray:

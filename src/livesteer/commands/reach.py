@@ -17,16 +17,18 @@ from livesteer.commands.outlines import Outline, gaps_of_level
 from livesteer.commands.resampling import EXTREMES
 from livesteer.commands.unstructured import rows_at
 from livesteer.model.entries import Blob, Command
-from livesteer.model.grid import grid_of
+from livesteer.model.grid import Grid, grid_of
 from livesteer.model.params import lacks_ids
 from livesteer.model.parts import Layout
-from livesteer.model.region import Region
+from livesteer.model.region import Line, Region
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.staggering import stagger_of
 
 POSITIONS_MAX = 16  # An outcome keeps the positions of so many points that were chosen by id.
 _ZERO = 1e-12  # A coordinate that is less than this share of the domain's is rounding.
-_OUTLINE_CELLS_MAX = 1 << 15  # A gateway leaves it to the ranks to look for gaps along a longer outline.
+_WIDE_EDGES_MAX = 256  # A gateway leaves it to the ranks to judge a polygon with more edges.
+_SPARE_CELLS = 0.02  # Shapely's buffers are only this exact.
+_MITRE_MAX = 5.8  # A corner of 20° reaches so many half cells beyond the last place where it is one cell wide.
 _MIXERS, _PRIME = np.array([1, 1 << 32, 0x3779B97F4A7C15]), (1 << 53) - 111
 
 
@@ -41,18 +43,40 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
         return can_hide
     if args.get("resample") in EXTREMES and "known" not in (*args, *[it.param for it in uploads]):
         return False  # It reaches every cell that the region overlaps.
-    if not isinstance(region, dict):
-        # A box that is as wide as a coarse cell holds a centre of each level, and some finer cells over each of those.
-        sides = zip(region, region[len(region) // 2 :], grid.by_level[0][1], strict=False)
-        if spec.levels == 1 or all(high - low >= spacing for low, high, spacing in sides):
-            return False
-    if can_hide:
-        return True
+    if isinstance(region, dict):
+        if isinstance(shape := Region.from_wire(region), Line):
+            return False  # It reaches every cell that it touches, on each level.
+        return (can_hide or not Outline(shape).is_plump) and not _is_wide(grid, shape)
+    # A box that is as wide as a coarse cell holds a centre of each level, and some finer cells over each of those.
+    sides = zip(region, region[len(region) // 2 :], grid.by_level[0][1], strict=False)
+    if spec.levels == 1 or all(high - low >= spacing for low, high, spacing in sides):
+        return False
     outline, grid = Outline(Region.from_wire(region)), grid.staggered(stagger_of(spec, args["field"]))
-    is_long = outline.lengths.sum() > _OUTLINE_CELLS_MAX * min(map(grid.thinnest, (0, 1)))
-    if isinstance(region, dict) and (is_long or spec.levels > 1):  # Only the ranks know where two levels meet.
-        return not outline.is_plump
-    return any(len(gaps_of_level(grid, level, outline)) for level in range(spec.levels))
+    return can_hide or any(len(gaps_of_level(grid, level, outline)) for level in range(spec.levels))
+
+
+@np.errstate(all="ignore")
+def _is_wide(grid: Grid, region: Region) -> bool:
+    """Whether polygons are at least one coarsest cell wide throughout the domain, but for corners of 20° or more.
+
+    No two neighbouring values of any levels are further apart than that. So such a region slips between none, and
+    holds finer cells near each coarser one. It is wide if it comes back whole after half a cell has been cut off it.
+    """
+    import shapely
+
+    if len(region.edges) > _WIDE_EDGES_MAX:
+        return False
+    low, size = np.array(grid.low[:2]), np.array([grid.thickest(0), grid.thickest(1)])
+    parts = [shapely.Polygon((it[0] - low) / size, [(hole - low) / size for hole in it[1:]]) for it in region.polygons]
+    try:
+        shape = shapely.union_all(parts) & shapely.box(0, 0, *(grid.high[:2] - low) / size)
+        core = shape.buffer(-0.5, join_style="mitre")
+        is_covered = core.buffer(0.5 + _SPARE_CELLS, join_style="mitre", mitre_limit=_MITRE_MAX).covers(shape)
+    except shapely.errors.GEOSException:
+        return False
+    # The mitred corners of two pieces can cover a neck between them.
+    rings = [len(shapely.get_rings(shapely.get_parts(it))) for it in (core, shape.buffer(_SPARE_CELLS, quad_segs=1))]
+    return bool(is_covered and rings[0] == rings[1])
 
 
 def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.ndarray:

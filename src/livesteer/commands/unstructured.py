@@ -1,11 +1,12 @@
-"""The built-in writes to an unstructured mesh. Their docstrings are what clients are shown.
+"""Stages the built-in write to an unstructured mesh.
 
 A value depends only on where its cell or vertex is. So ghosts are written just as their owners are, with no messages.
 """
 
 from __future__ import annotations
 
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -14,7 +15,7 @@ from livesteer.commands.handlers import Staged, stage_rows
 from livesteer.commands.outlines import Outline
 from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import EXTREMES, MAX, MEAN, MIN, NOTABLE, SAMPLE, elements_at, magnitude
-from livesteer.commands.values import Target, add, put
+from livesteer.commands.values import SET, Target, Write
 from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
@@ -28,13 +29,9 @@ def _is_on_vertices(target: Target, field: str) -> bool:
     return target.spec.fields[field].association == "vertex"
 
 
-def _with_owned(target: Target, field: str, rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    return rows, rows[target.topology.owned[_is_on_vertices(target, field)][rows]]
-
-
-def _selected(target: Target, field: str, region: Region) -> tuple[np.ndarray, np.ndarray]:
-    """The rows to write, and those of them that this rank owns."""
-    return _with_owned(target, field, target.topology.select(region, _is_on_vertices(target, field)))
+def _stage(write: Write, rows: np.ndarray, values: Any) -> Staged:
+    owned = write.target.topology.owned[_is_on_vertices(write.target, write.field)]
+    return stage_rows(write, rows, owned[rows], values)
 
 
 def rows_at(target: Target, field: str, at: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -42,51 +39,45 @@ def rows_at(target: Target, field: str, at: np.ndarray) -> tuple[np.ndarray, np.
     return matches(target.topology.positions(_is_on_vertices(target, field)), at)
 
 
-def set_values(target: Target, field: str, value: float, region: Region) -> Staged:
-    """Set a field in a region."""
-    return _with_gaps(target, field, region, stage_rows(target, field, *_selected(target, field, region), put, value))
-
-
-def add_to_values(target: Target, field: str, value: float, region: Region) -> Staged:
-    """Add to a field in a region, stopping at the field's limits."""
-    return _with_gaps(target, field, region, stage_rows(target, field, *_selected(target, field, region), add, value))
-
-
-def scatter_values(
+def write_values(
     target: Target,
     field: str,
-    values: np.ndarray,
-    region: Region,
+    value: float | None = None,
+    region: Any = None,
+    how: str = SET,
+    program: str = "",
+    values: Any = None,
     resample: str = SAMPLE,
-    extent: np.ndarray | None = None,
+    extent: Any = None,
     at: np.ndarray | None = None,
     radians: float = 0.0,
 ) -> Staged:
-    """Stretch an array over a region's bounds, lowest y first. By default each cell takes its mean over that cell."""
+    write = Write(target, field, values if value is None else value, how, program)
     if at is not None:
         rows, numbers = rows_at(target, field, at)
-        return stage_rows(target, field, *_with_owned(target, field, rows), put, values[numbers])
-    assert extent is not None
-    topology, (rows, owned) = target.topology, _selected(target, field, region)
-    if resample == SAMPLE:
+        return _stage(write, rows, values[numbers])
+    topology = target.topology
+    rows = topology.select(region, _is_on_vertices(target, field))
+    if value is not None or resample == SAMPLE:
+        write.fall_short(_gaps(target, field, region))
+        if value is not None:
+            return _stage(write, rows, value)
         at = topology.positions(_is_on_vertices(target, field))[rows]
         index = [elements_at(at[:, axis], extent[axis], extent[axis + 2], values.shape[1 - axis]) for axis in (1, 0)]
-        return _with_gaps(target, field, region, stage_rows(target, field, rows, owned, put, values[tuple(index)]))
+        return _stage(write, rows, values[tuple(index)])
 
     array, walls = _Raster(values, extent.reshape(2, 2), radians), np.reshape(target.spec.domain, (2, 2))
     box = array.box.clip(*walls)
     is_whole = region.is_box and bool((np.reshape(region.bounds, (2, 2)).clip(*walls) == box).all())
     if resample in EXTREMES and (is_whole or target.rules >= EXACT_FORMAT):
-        return _stage_extremes(target, field, array, resample, None if is_whole else region)
-    staged = stage_rows(target, field, rows, owned, put, array.over(topology, rows, resample).values)
-    staged = _with_gaps(target, field, region, staged)
-    if resample != MEAN or not (is_whole or target.rules >= WHOLE_FORMAT):
-        return staged
-    if not region.is_box:
-        return _short_by(staged, _across_polygon(topology, array, region, walls))
-    if (np.reshape(region.bounds, (2, 2)).clip(*walls) == walls).all():
-        return staged
-    return _short_by(staged, _straddled(topology, array, region, walls))
+        return _stage_extremes(write, array, resample, None if is_whole else region)
+    write.fall_short(_gaps(target, field, region))
+    if resample == MEAN and write.keeps_integral and (is_whole or target.rules >= WHOLE_FORMAT):
+        if not region.is_box:
+            write.fall_short(_across_polygon(topology, array, region, walls))
+        elif (np.reshape(region.bounds, (2, 2)).clip(*walls) != walls).any():
+            write.fall_short(_straddled(topology, array, region, walls))
+    return _stage(write, rows, array.over(topology, rows, resample).values)
 
 
 def _near(topology: Topology, outline: Outline, scale: int) -> tuple[np.ndarray, np.ndarray]:
@@ -99,23 +90,19 @@ def _near(topology: Topology, outline: Outline, scale: int) -> tuple[np.ndarray,
     return rows[own], sides
 
 
-def _short_by(staged: Staged, more: Shortfall | None) -> Staged:
-    return staged._replace(shortfall=more + staged.shortfall) if more else staged
-
-
-def _with_gaps(target: Target, field: str, region: Region, staged: Staged) -> Staged:
+def _gaps(target: Target, field: str, region: Region) -> Shortfall | None:
     """Counts the cells that have a gap of the region (outlines.py).
 
     A rank may lack a cell's neighbours, so the centre's mirror images beyond the cell's edges stand for theirs.
     """
     topology, (low, high) = target.topology, np.reshape(region.bounds, (2, 2))
     if target.rules < EXACT_FORMAT or not len(topology.connectivity):
-        return staged
+        return None
     reach = 2 * topology.runs().radius  # No link is longer, and one may end beyond this rank's cells.
     if not topology.meets(*(low - reach), *(high + reach)):
-        return staged
+        return None
     if (region.is_box and (high - low >= reach).all()) or (outline := Outline(region)).is_plump:
-        return staged
+        return None
     centres, (rows, sides) = topology.positions(False), _near(topology, outline, 2)
     rows, sides = rows[topology.owned[False][rows]], sides[topology.owned[False][rows]]
     a = corners = topology.coordset[topology.connectivity[rows]]
@@ -129,7 +116,7 @@ def _with_gaps(target: Target, field: str, region: Region, staged: Staged) -> St
         is_small = (np.ptp(outline.bounds, axis=1)[outline.polygon[sides]] < np.ptp(corners, axis=1) / 2).all(1)
         holds_none = ~(region.contains(*a.T) | region.contains(*b.T)).any(0)
         found = np.append(found, rows[is_small & holds_none & outline.crosses(corners, sides)])
-    return _short_by(staged, Shortfall(gaps=len(np.unique(found))) if len(found) else None)
+    return Shortfall(gaps=len(np.unique(found))) if len(found) else None
 
 
 class _Taken(NamedTuple):
@@ -166,9 +153,9 @@ class _Raster(NamedTuple):
         return _Taken(array.flat[found[:, 0].astype(np.intp)] if sign else found[:, 0], *found.T[1:])
 
 
-def _stage_extremes(target: Target, field: str, array: _Raster, method: str, part: Region | None) -> Staged:
+def _stage_extremes(write: Write, array: _Raster, method: str, part: Region | None) -> Staged:
     """A dike must reach every cell that it touches. Where it covers part of a cell, the old value competes."""
-    topology = target.topology
+    topology = write.target.topology
     if part:
         outline = Outline(part)
         near, sides = _near(topology, outline, 1)
@@ -177,12 +164,7 @@ def _stage_extremes(target: Target, field: str, array: _Raster, method: str, par
     new, _, coverage = array.over(topology, rows, method)
     is_partly = (coverage < 1) | (np.isin(rows, cut) if part else False)
     rows, new, is_partly = rows[coverage > 0], new[coverage > 0], is_partly[coverage > 0]
-
-    def compete(declared: object, cells: np.ndarray, values: np.ndarray, where: object) -> None:
-        values = values.astype(cells.dtype)
-        cells[...] = np.where(is_partly, EXTREMES[method](cells, values), values)
-
-    return stage_rows(target, field, *_with_owned(target, field, rows), compete, new)
+    return _stage(write, rows, partial(write.competed, EXTREMES[method], values=new, is_partly=is_partly))
 
 
 def _straddled(topology: Topology, array: _Raster, region: Region, walls: np.ndarray) -> Shortfall | None:

@@ -1,19 +1,20 @@
-"""How a command's value changes a stored one, within the field's limits."""
+"""How a write's value changes a stored one, within the field's limits."""
 
 from __future__ import annotations
 
 import math
 from collections.abc import Callable
-from functools import cache
+from functools import cache, cached_property, partial
 from typing import Any, Protocol
 
 import numpy as np
 
+from livesteer.model.expressions import resolve
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import Field, ObjectSpec
+from livesteer.model.stacks import read_field
 
-# It changes cells in place, by a command's values, where a mask is true.
-Change = Callable[[Field, np.ndarray, Any, Any], None]
+SET, ADD = "set", "add"
 _ROUNDING_MAX = 0.01  # An increment has arrived if rounding changes it by no more than this share.
 _CLIPPING_MAX = 1e-9  # A sum that only rounding takes past the limit, as 0.1 + 0.2 is past 0.3, has arrived too.
 _TINY = 1e-30  # Near zero, floats are no closer together than they are here.
@@ -61,21 +62,35 @@ def put(field: Field, cells: np.ndarray, values: Any, where: Any) -> None:
 
 
 @np.errstate(all="ignore")
-def add(field: Field, cells: np.ndarray, value: float, where: Any) -> None:
+def _add(field: Field, cells: np.ndarray, values: Any, where: Any) -> None:
     """A sum stops at the field's limit, and a value that is already past it is left alone."""
     low, high = limits(field, cells.dtype)
-    new = _sums(cells, value)
-    stop, keep, limit = (np.minimum, np.maximum, high) if value > 0 else (np.maximum, np.minimum, low)
-    keep(cells, stop(new, limit, out=new), out=cells, where=where, casting="unsafe")
+    sums, rises = _sums(cells, values), np.greater(values, 0)
+    for own, stop, keep, limit in ((rises, np.minimum, np.maximum, high), (~rises, np.maximum, np.minimum, low)):
+        if own.any():
+            keep(cells, stop(sums, limit), out=cells, where=where & own, casting="unsafe")
 
 
-def _sums(cells: np.ndarray, value: float) -> np.ndarray:
+def _keep(extreme: np.ufunc, field: Field, cells: np.ndarray, values: Any, where: Any) -> None:
+    extreme(cells, np.asarray(values).astype(cells.dtype), out=cells, where=where)
+
+
+# By `how`. Each changes cells in place, by a number or an array, where a mask is true.
+CHANGES: dict[str, Callable[[Field, np.ndarray, Any, Any], None]] = {
+    SET: put,
+    ADD: _add,
+    "max": partial(_keep, np.maximum),
+    "min": partial(_keep, np.minimum),
+}
+
+
+def _sums(cells: np.ndarray, values: Any) -> np.ndarray:
     """In a type that is wide enough."""
     if cells.dtype.kind == "f":
-        return np.add(cells, value, dtype=np.float64)
+        return np.add(cells, values, dtype=np.float64)
     if cells.dtype.itemsize < 8:
-        return cells.astype(np.int64) + int(max(-(2.0**40), min(value, 2.0**40)))
-    return cells.astype(object) + int(value)
+        return cells.astype(np.int64) + np.asarray(values, np.float64).clip(-(2.0**40), 2.0**40).astype(np.int64)
+    return cells.astype(object) + np.frompyfunc(int, 1, 1)(values)
 
 
 def adds_plainly(field: Field, dtype: np.dtype, least: float, most: float, value: float) -> bool:
@@ -85,24 +100,78 @@ def adds_plainly(field: Field, dtype: np.dtype, least: float, most: float, value
     return bool(is_resolved and low <= least + value and most + value <= high)
 
 
-def shortfall_of_add(field: Field, cells: np.ndarray, value: float, where: Any) -> Shortfall | None:
-    """What `add` would fail to add. The least and greatest of the cells usually show that it is nothing."""
-    low, high = limits(field, cells.dtype)
-    value = value if cells.dtype.kind == "f" else int(value)
-    if not value or adds_plainly(field, cells.dtype, cells.min().item(), cells.max().item(), value):
-        return None
-    with np.errstate(all="ignore"):
-        add(field, new := cells.copy(), value, True)
+class Write:
+    """What one write does to the values that it selects on a rank, whatever kind of object holds them.
+
+    `value` is the command's number or its whole array, and `program` is its `where`, packed and in hexadecimal.
+    `shortfall` adds up what will not arrive, as the write is staged.
+    """
+
+    def __init__(self, target: Target, field: str, value: Any, how: str, program: str) -> None:
+        self.target, self.field, self.how = target, field, how
+        self.declared = target.spec.fields[field]
+        self.condition = resolve(target.spec, bytes.fromhex(program)) if program else None
+        self.shortfall: Shortfall | None = None
+        self._value = value
+
+    @property
+    def keeps_integral(self) -> bool:
+        """Whether all of an array is meant to arrive, so that an edge which misplaces some of it falls short."""
+        return self.how in (SET, ADD) and not self.condition
+
+    def fall_short(self, more: Shortfall | None) -> None:
+        if more:
+            self.shortfall = more + self.shortfall
+
+    def allowed(self, read: Callable[[str], np.ndarray]) -> Any:
+        """Where its `where` holds, given a way to read a stored field at some places. A NaN doesn't hold."""
+        if not self.condition:
+            return True
+        # A derived field's function may work in its arguments, so it gets copies.
+        met = read_field(self.target.spec, self.condition.source, lambda name: np.array(read(name)))
+        return np.abs(met) > 0
+
+    def competed(self, extreme: np.ufunc, cells: np.ndarray, values: np.ndarray, is_partly: np.ndarray) -> np.ndarray:
+        """For an array that is resampled by an extreme. In a cell that it covers partly, to do nothing competes."""
+        if self.how == ADD:
+            return np.where(is_partly, extreme(np.zeros_like(values), values), values)
+        values = values.astype(cells.dtype)
+        return np.where(is_partly, extreme(cells, values), values)
+
+    def foresee(self, cells: np.ndarray, values: Any, where: Any) -> None:
+        """Note how far these cells will fall short, for any write but a set."""
+        if self.how == ADD:
+            self.fall_short(self._shortfall_of_add(cells, values, where))
+        elif cells.dtype.kind == "f" and (count := int((np.isnan(cells) & where).sum())):
+            self.fall_short(Shortfall(nonfinite=count))
+
+    @cached_property
+    def _largest(self) -> float:
+        """Rounding is judged against the largest increment, since the faint tails of an array are always lost."""
+        return max(abs(float(np.min(self._value))), abs(float(np.max(self._value))))
+
+    @np.errstate(all="ignore")
+    def _shortfall_of_add(self, cells: np.ndarray, values: Any, where: Any) -> Shortfall | None:
+        """The least and greatest of the cells usually show that a number will arrive in all of them."""
+        field, (low, high) = self.declared, limits(self.declared, cells.dtype)
+        if not np.ndim(values):
+            values = values if cells.dtype.kind == "f" else int(values)
+            if not values or adds_plainly(field, cells.dtype, cells.min().item(), cells.max().item(), values):
+                return None
+        _add(field, new := cells.copy(), values, True)
+        asked, sums = np.asarray(values, np.float64), _sums(cells, values)
         gained = (_sums(new, 0) - _sums(cells, 0)).astype(np.float64)
-        past = _sums(cells, value) > high if value > 0 else _sums(cells, value) < low
-        short = where & ~(np.abs(gained - value) <= np.where(past, _CLIPPING_MAX, _ROUNDING_MAX) * abs(value))
-        finite = short & np.isfinite(gained)
+        past, lost = np.where(asked > 0, sums > high, sums < low), np.abs(gained - asked)
+        short = where & (asked != 0) & ~(lost <= np.where(past, _CLIPPING_MAX, _ROUNDING_MAX) * np.abs(asked))
+        if short.any():
+            short &= ~(lost <= np.where(past, _CLIPPING_MAX, _ROUNDING_MAX) * self._largest)
         if not (count := int(short.sum())):
             return None
+        finite = short & np.isfinite(gained)
         return Shortfall(
             clipped=int((finite & past).sum()),
             rounded=int((finite & ~past).sum()),
             nonfinite=count - int(finite.sum()),
-            asked=float(value) * count,
+            asked=float(np.broadcast_to(asked, short.shape)[short].sum() if asked.ndim else asked * count),
             changed=float(gained[finite].sum()),
         )

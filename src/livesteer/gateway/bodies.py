@@ -36,6 +36,7 @@ from livesteer.model.entries import (
     PROCEED,
     RECORD,
     SCHEDULE,
+    SCHEDULED_BYTES_MAX,
     TRACK,
     Blob,
     Command,
@@ -85,11 +86,11 @@ class BodyEncoder:
             return self._group([_within(call, it) for it in _read(call, api.Group).commands], uploads)
         if call.command == FOLLOW:
             return control.follow(self._run_state, self._blobs, _read(call, api.Follow), call.incarnation, uploads)
-        if uploads:
-            raise BadRequest(f"{call.command[:100]} takes no large array, since checkpoints would have to hold it")
         if call.command == SCHEDULE:
             schedule = _read(call, api.Schedule)
-            return self._schedule(replace(schedule, action=_within(call, schedule.action)))
+            return self._schedule(replace(schedule, action=_within(call, schedule.action)), uploads)
+        if uploads:
+            raise BadRequest(f"{call.command[:100]} takes no large array")
         if call.command in _PAUSING:
             return control.pausing(self._run_state, call.command, _read(call, _PAUSING[call.command]))
         if call.command == CANCEL:
@@ -109,6 +110,8 @@ class BodyEncoder:
     def _for_object(self, call: api.Call, uploads: list[Blob]) -> Command:
         spec = self._run_state.spec(call.object)
         spec.check_incarnation(call.incarnation)
+        if "where" in call.args:  # It may use a definition that has only just been logged.
+            spec = with_definitions(spec, self._run_state.expected_monitors().of(DEFINE))
         args = with_regions_placed(spec, call.command, call.args, self._run_state.specs.values())
         args, effects = commands.prepare(spec, call.command, args, uploads)
         for blob in uploads:
@@ -144,14 +147,16 @@ class BodyEncoder:
         asked = _read(call, api.NewAlarm)
         return defining.alarm(self._run_state, asked, self._group([_within(call, it) for it in asked.then], []).parts)
 
-    def _schedule(self, schedule: api.Schedule) -> Command:
+    def _schedule(self, schedule: api.Schedule, uploads: list[Blob]) -> Command:
         """Only the ranks can say for certain that its moment has passed, so that is left to them."""
         moment = {name: at for name in ("at_step", "at_time") if (at := getattr(schedule, name)) is not None}
         if len(moment) != 1 or not all(map(math.isfinite, moment.values())):
             raise BadRequest("a schedule needs either at_step, a whole number, or at_time, a finite model time")
         if not schedule.action.object and schedule.action.command != GROUP:
             raise BadRequest("only a command of an object, or a group of those, can be scheduled")
-        action = self._command(schedule.action, [])
+        if (size := sum(map(blobs.size_of, uploads))) > SCHEDULED_BYTES_MAX:
+            raise BadRequest(f"its arrays take {size} bytes, and schedules may hold {SCHEDULED_BYTES_MAX >> 20} MiB")
+        action = self._command(schedule.action, uploads)
         cost_us = self._bills.action_us(action)
         return Command("", SCHEDULE, moment, parts=(replace(action, cost_us=cost_us),))
 

@@ -40,7 +40,8 @@ def _for_object(spec: ObjectSpec, command: Command, ranks: int) -> Guess:
     cells = sum([_cells(spec, it, ranks) for it in regions]) + sum([math.prod(blob.shape) for blob in command.uploads])
     opaque = not command.builtin or bool(command.effects) or (spec.traits.spatial and not spec.traits.boxes)
     opaque = opaque or (field is not None and spec.fields[field].static)  # which is copied whole
-    kind = command.key, command.name, field, args.get("ids") is None, command.effects
+    form = ("value" in args, "where" in args, args.get("how")) if field else ()
+    kind = command.key, command.name, field, args.get("ids") is None, command.effects, *form
     return Guess(kind, _LEAST_S + _CELL_S * cells, opaque, command.builtin and not command.effects)
 
 

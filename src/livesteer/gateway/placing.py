@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterable
-from itertools import pairwise
 from typing import Any
 
 from livesteer.model import crs, params
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 from livesteer.model.footprint import EVERYWHERE, Box, box_of, is_line
+from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.views.common import REGION
@@ -30,17 +30,15 @@ def with_regions_placed(
 
 def line_margin(spec: ObjectSpec) -> tuple[float, ...]:
     """The size of a mesh's coarsest cell along x and y. A line writes no further from itself than that."""
-    if not spec.traits.boxes:
-        return ()
-    even = [(spec.domain[spec.dim + axis] - spec.domain[axis]) / spec.cells[axis] for axis in range(2)]
-    stretched = [max([b - a for a, b in pairwise(edges)], default=0.0) for edges in spec.coordset or ((), ())]
-    return tuple(map(max, even, stretched))
+    return tuple(map(grid_of(spec).thickest, (0, 1))) if spec.traits.boxes else ()
 
 
 def searched_box(wire: Any, spec: ObjectSpec | None, run: Iterable[ObjectSpec]) -> Box:
     """Of a region by which the history is filtered. Without an object, it is in the coordinates of the run's meshes."""
     spaces = [spec] if spec and spec.domain else [it for it in run if it.domain]
-    if spec and (spec.domain or isinstance(wire, str)):
+    if spaces and (line := params.line_in(max([it for it in spaces if it.crs] or spaces, key=_area), wire)):
+        wire = line.to_wire()
+    elif spec and (spec.domain or isinstance(wire, str)):
         wire = params.drawn_region(spec, "region", REGION, wire)
     elif isinstance(wire, str):
         raise BadRequest(f"{brief(wire)} is the name of a region, so give the object that has it too")

@@ -11,6 +11,7 @@ hold, and a reader refuses one that is not in its `KINDS`.
 
 from __future__ import annotations
 
+import math
 import zlib
 from collections.abc import Iterable
 from enum import StrEnum
@@ -33,6 +34,7 @@ EXACT_FORMAT = 6  # So do those before this one, in thin writes, gathers that ar
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
 SCHEDULES_MAX = 1000  # whose actions have yet to run
+SCHEDULED_BYTES_MAX = 256 << 20  # of their large arrays, which every node holds meanwhile
 GROUP, SCHEDULE, CANCEL = "all", "schedule", "cancel"  # the commands of the run itself, whose key is empty
 DEFINE, TRACK, RECORD, ALARM, FORGET = "define", "track", "record", "alarm", "forget"  # and those of `model.orders`
 MONITOR_KINDS = frozenset({DEFINE, TRACK, RECORD, ALARM, FORGET})
@@ -55,6 +57,10 @@ class Blob(Struct, frozen=True):
     digest: str
     dtype: str
     shape: tuple[int, ...]
+
+    @property
+    def nbytes(self) -> int:
+        return math.prod(self.shape) * int(self.dtype[2:])
 
 
 class Command(Struct, frozen=True, omit_defaults=True):

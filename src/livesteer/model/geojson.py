@@ -1,11 +1,12 @@
-"""Reads the polygons in GeoJSON as a GIS leaves it, and repairs those that aren't valid.
+"""Reads the polygons or lines in GeoJSON as a GIS leaves it, and repairs those that aren't valid.
 
-Whatever has no area selects nothing and is passed over: the empty geometries, slivers, lines and points that clipping
+Beside polygons, whatever has no area is passed over: the empty geometries, slivers, lines and points that clipping
 leaves behind. Only repairs use Shapely, so that ranks and agents never load it.
 """
 
 from __future__ import annotations
 
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -16,21 +17,23 @@ from livesteer.model.errors import BadRequest
 VERTICES_MAX = 4096
 _NESTING_MAX = 8
 _MEETINGS_MAX, _MEETINGS_PER_EDGE = 1024, 5  # of edges in a repair; each meets itself and two neighbours anyway
-_FLAT = ("Point", "MultiPoint", "LineString", "MultiLineString")
+LINES = ("LineString", "MultiLineString")
+LINES_ONLY_FOR = "a line is a region only for writing a number to the cells of a 2-D mesh of boxes"
 _TOO_MANY = f"a region may have {VERTICES_MAX} vertices at most; simplify its outline"
 
 Polygon = list[np.ndarray]  # its rings, outer first, without their closing vertices
 
 
-def read(geojson: dict[str, Any]) -> tuple[list[Polygon], str]:
-    """Its polygons, and the coordinate reference system that it names, if any. Raises BadRequest."""
+def read(geojson: dict[str, Any], or_lines: bool = False) -> tuple[list[Polygon], list[np.ndarray], str]:
+    """Its polygons or else its lines, and the coordinate reference system that it names, if any. Raises BadRequest."""
     reader = _Reader()
     reader.take(geojson, 0)
-    if not reader.polygons:
+    lines = reader.take_lines() if or_lines and not reader.polygons else []
+    if not lines and (not reader.polygons or any(map(_is_outline, reader.lines))):
         raise BadRequest(reader.passed_over or "the GeoJSON holds no polygon")
     if len(reader.systems) > 1:
         raise BadRequest(f"the GeoJSON mixes the coordinate reference systems {brief(sorted(reader.systems))}")
-    return reader.polygons, "".join(reader.systems)
+    return reader.polygons, lines, "".join(reader.systems)
 
 
 def naming(crs: str) -> dict[str, Any]:
@@ -77,6 +80,7 @@ def _check_meetings(rings: Polygon) -> None:
 class _Reader:
     def __init__(self) -> None:
         self.polygons: list[Polygon] = []
+        self.lines: list[Any] = []  # as they were given
         self.systems: set[str] = set()
         self.passed_over = ""  # what to say if there is nothing else
         self._vertices = self._members_seen = 0
@@ -101,8 +105,26 @@ class _Reader:
                 self.take(member, depth + 1)
         else:
             self.passed_over = f"a region must be made of polygons, and a GeoJSON {brief(kind)} is not one"
-            if kind not in _FLAT or _is_outline(kind, item.get("coordinates")):
+            if kind in LINES:
+                self.passed_over += f"; {LINES_ONLY_FOR}"
+                given = item.get("coordinates")
+                self.lines.extend([given] if kind == LINES[0] else self._members(given, "a MultiLineString"))
+            elif kind not in ("Point", "MultiPoint"):
                 raise BadRequest(self.passed_over)
+
+    def take_lines(self) -> list[np.ndarray]:
+        """Each one's vertices, less those that repeat the one before."""
+        found = []
+        for line in self.lines:
+            given = [coordinates(at, "a line's vertex", (2, 3, 4))[:2] for at in self._members(line, "a line")]
+            self.passed_over = "a line needs at least 2 different vertices"
+            if len(kept := [it for it, _ in groupby(given)]) > 1:
+                found.append(np.array(kept))
+            elif kept:
+                raise BadRequest(self.passed_over)
+        if sum(map(len, found)) > VERTICES_MAX:
+            raise BadRequest(_TOO_MANY)
+        return found
 
     def _polygon(self, outline: Any) -> None:
         rings = [self._ring(positions) for positions in self._members(outline, "a polygon's coordinates")]
@@ -129,12 +151,9 @@ class _Reader:
         return value
 
 
-def _is_outline(kind: str, positions: Any) -> bool:
-    """Whether it is a line that ends where it began, and so was probably meant as a polygon."""
-    lines = {"LineString": [positions], "MultiLineString": positions}.get(kind)
-    return isinstance(lines, (list, tuple)) and any(
-        isinstance(line, (list, tuple)) and len(line) > 3 and np.array_equal(line[0], line[-1]) for line in lines
-    )
+def _is_outline(line: Any) -> bool:
+    """Whether a line ends where it began, and so was probably meant as a polygon."""
+    return isinstance(line, (list, tuple)) and len(line) > 3 and np.array_equal(line[0], line[-1])
 
 
 def _system(member: Any) -> str:

@@ -184,6 +184,10 @@ class Grid:
         """The size of the smallest cell."""
         return float(np.diff(self.finest_edges[axis]).min() if axis in self.marks else self.spacing[-1, axis])
 
+    def thickest(self, axis: int) -> float:
+        """The size of the largest cell."""
+        return float(np.diff(self.marks[axis][0][::2]).max() if axis in self.marks else self.spacing[0, axis])
+
     def first_from(self, level: int, axis: int, bound: float) -> int:
         """The first value that a region which starts at a bound holds."""
         return bisect_left(range(self.values(level, axis)), bound, key=lambda at: self.centres(level, axis, at))

@@ -8,7 +8,7 @@ import types
 from collections.abc import Callable, Iterable, Mapping
 from itertools import chain
 from numbers import Integral, Real
-from typing import Annotated, Any, Literal, Union, get_args, get_origin, get_type_hints
+from typing import Annotated, Any, Literal, Union, cast, get_args, get_origin, get_type_hints
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from livesteer.model import crs, features
 from livesteer.model.coordinates import NUMBERS, box, brief, coordinates
 from livesteer.model.errors import BadRequest, UsageError
-from livesteer.model.region import Everywhere, Point, Region
+from livesteer.model.region import Everywhere, Line, Point, Region
 from livesteer.model.spec import ObjectSpec, Param, ParamType
 from livesteer.model.walls import holding_walls
 
@@ -260,6 +260,14 @@ def placed_region(spec: ObjectSpec, param: Param, value: Any) -> Region:
     if spec is _NO_OBJECT:  # a default is placed each time that it is used
         return region
     return region.placed(spec, declared=wire is not value or value is param.default)
+
+
+def line_in(spec: ObjectSpec, value: Any) -> Line | None:
+    """What was given as a region, in the object's coordinates, if it is a line."""
+    if not isinstance(value, dict) or str(value.get("type")).endswith("Polygon"):
+        return None
+    region = Region.parse(value, repair=False, or_line=True)
+    return cast(Line, region.placed(spec)) if isinstance(region, Line) else None
 
 
 def _named_region(spec: ObjectSpec, value: Any) -> Any:

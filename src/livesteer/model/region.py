@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -64,7 +65,7 @@ class Region:
         self.edges = _edges(polygons) if polygons else _NO_EDGES
 
     @classmethod
-    def parse(cls, wire: Any, *, repair: bool = True) -> Region:
+    def parse(cls, wire: Any, *, repair: bool = True, or_line: bool = False) -> Region:
         """From a box's 4 or 6 numbers, GeoJSON, or anything with a `__geo_interface__`. Raises BadRequest.
 
         Without `repair`, the region is fit only for sending to a gateway, which will parse it again.
@@ -76,7 +77,9 @@ class Region:
         own, wire = getattr(wire, "crs", None), getattr(wire, "__geo_interface__", wire)  # GeoPandas keeps them apart
         if not isinstance(wire, dict):
             raise BadRequest(f"a region must be a box [x0, y0, x1, y1] or a GeoJSON polygon, not {brief(wire)}")
-        polygons, named = geojson.read(wire)
+        polygons, lines, named = geojson.read(wire, or_line)
+        if lines:
+            return _line_of(lines, named or str(own or ""))
         region = _of(polygons, named or str(own or ""))
         _check_outline(region.edges)
         return _of(geojson.repaired(polygons), region.crs) if repair else region
@@ -86,12 +89,15 @@ class Region:
         """From what `to_wire` gave, unchecked. This is all that agents and ranks need."""
         if not isinstance(wire, dict):
             return cls(tuple(wire))
+        if (kind := wire.get("type")) in geojson.LINES:
+            lines = [wire["coordinates"]] if kind == "LineString" else wire["coordinates"]
+            return _line_of([np.array(it, np.float64) for it in lines])
         return _of([[np.array(ring[:-1], np.float64) for ring in polygon] for polygon in wire["coordinates"]])
 
     @classmethod
-    def load(cls, path: str | Path) -> Region:
+    def load(cls, path: str | Path, *, or_line: bool = False) -> Region:
         """From a GeoJSON file. Raises BadRequest."""
-        return load_geojson(path, cls.parse)
+        return load_geojson(path, partial(cls.parse, or_line=or_line))
 
     @property
     def is_box(self) -> bool:
@@ -123,7 +129,7 @@ class Region:
         if not spec.crs:
             return self._wrapped(spec, turn) if (turn := crs.turn_of(spec)) else self
         if self.crs and not crs.same(self.crs, spec.crs):
-            return _made(reprojection.converted(self._polygons, self.crs, spec))
+            return self._converted(self.crs, spec)
         own, outline = self._wrapped(spec, crs.turn(spec.crs)), crs.outline_of(spec)
         if self.crs or not crs.may_be_degrees(self.bounds) or not crs.system(spec.crs).ellipsoid:
             return own
@@ -149,7 +155,7 @@ class Region:
     def _from_degrees(self, spec: ObjectSpec, own: Region) -> Region:
         """By its standard, GeoJSON that names no system is in degrees. Yet it is often in a model's coordinates."""
         try:
-            converted = _made(reprojection.converted(self._polygons or [], crs.DEGREES, spec))
+            converted = self._converted(crs.DEGREES, spec)
         except BadRequest:
             if own._meets(spec) and not crs.roughly_meets(self.bounds, spec):
                 return own
@@ -160,6 +166,9 @@ class Region:
                 f"say which by adding {geojson.naming(crs.DEGREES)} or the model's system to its GeoJSON"
             )
         return converted if converted._meets(spec) else own
+
+    def _converted(self, source: str, spec: ObjectSpec) -> Region:
+        return _made(reprojection.converted(self.polygons, source, spec))
 
     def _wrapped(self, spec: ObjectSpec, turn: float) -> Region:
         polygons = self._polygons or []
@@ -199,6 +208,35 @@ class Everywhere(Region):
 
     def contains(self, x: ArrayLike, y: ArrayLike, z: ArrayLike | None = None) -> np.ndarray:
         return np.ones(np.broadcast_shapes(*map(np.shape, (x, y) if z is None else (x, y, z))), bool)
+
+
+class Line(Region):
+    """Lines that a write follows. They hold no position, and each is kept as a polygon with one ring that is open."""
+
+    __slots__ = ()
+
+    def to_wire(self) -> Any:
+        lines = [ring.tolist() for (ring,) in self.polygons]
+        kind, coordinates = ("MultiLineString", lines) if len(lines) > 1 else ("LineString", lines[0])
+        return {"type": kind, "coordinates": coordinates} | geojson.naming(self.crs)
+
+    def _converted(self, source: str, spec: ObjectSpec) -> Region:
+        lines = reprojection.converted_lines([ring for (ring,) in self.polygons], source, spec)
+        return _line_of(lines)._wrapped(spec, crs.turn(spec.crs))
+
+    def _wrapped(self, spec: ObjectSpec, turn: float) -> Region:
+        moved = reprojection.wrapped(self.polygons, crs.outline_of(spec), turn).polygons if turn else self.polygons
+        return _line_of([ring for (ring,) in moved])
+
+    def __repr__(self) -> str:
+        return f"Region(lines within {self.bounds})"
+
+
+def _line_of(lines: list[np.ndarray], system: str = "") -> Line:
+    vertices = np.concatenate(lines)
+    line = Line((*vertices.min(0).tolist(), *vertices.max(0).tolist()), None, system)
+    line._polygons = [[it] for it in lines]
+    return line
 
 
 def load_geojson(path: str | Path, read: Callable[[Any], _Read]) -> _Read:

@@ -59,6 +59,24 @@ def converted(polygons: list[Polygon], source: str, spec: ObjectSpec) -> Convert
     return found
 
 
+def converted_lines(lines: list[np.ndarray], source: str, spec: ObjectSpec) -> list[np.ndarray]:
+    """Each straight stretch becomes a curve, which is followed to a hundredth of a cell. Raises BadRequest."""
+    import shapely
+
+    shape, turn = shapely.MultiLineString(lines), crs.turn(spec.crs)
+    found = []
+    for line in shapely.get_parts(shapely.segmentize(shape, shape.length / VERTICES_MAX)):
+        x, y = crs.transformer(source, spec.crs).transform(*shapely.get_coordinates(line).T)
+        if not np.isfinite([x, y]).all():
+            raise BadRequest(
+                f"the line names the system {source[:100]}, but its coordinates {list(shape.bounds)} can't be "
+                f"converted from that to {crs.system(spec.crs).name}; check its crs and that x or longitude comes first"
+            )
+        curve = shapely.linestrings(np.unwrap(x, period=turn) if turn else x, y)
+        found.append(shapely.get_coordinates(shapely.simplify(curve, _ERRORS[2] * crs.grain_of(spec))))
+    return found
+
+
 @lru_cache(64)  # a subscription asks about one region at every step
 def _converted(
     wkb: bytes, source: str, target: str, outline: tuple[float, ...], grain: float, margins: tuple[float, ...]

@@ -8,8 +8,8 @@ from msgspec import Struct
 class Shortfall(Struct, frozen=True, gc=False):
     """Counts of the cells or points that did not get what a write asked for. Those of several ranks add up.
 
-    `asked` and `changed` are totals over those cells alone. For an `add` they are sums of increments, and for a
-    `scatter` they are integrals.
+    `asked` and `changed` are totals over those cells alone. They are sums of increments where a sum
+    fell short, and integrals at an array's edge.
     """
 
     clipped: int = 0  # The field's limit stopped the sum.
@@ -33,11 +33,11 @@ class Shortfall(Struct, frozen=True, gc=False):
         causes = [
             (self.clipped, "stopped at the field's limit"),
             (self.rounded, "rounded it, since the field's type is too coarse for so small a change"),
-            (self.nonfinite, "held no finite number to add to"),
+            (self.nonfinite, "held no finite number to add to or compare with"),
             (self.straddling, "lay across the array's edge, so pad a source with zeros, or resample as a surface"),
             (self.lacking, "stayed, since the gather has none there"),
             (self.hidden, "can't be seen, since the region misses the finer cells above, so widen it"),
-            (self.gaps, "stayed where the region slips between centres, so widen it, or scatter with max or min"),
+            (self.gaps, "stayed where the region slips between centres, so widen it, or write along a line"),
         ]
         listed = "; ".join(f"{count} {'value' if count == 1 else 'values'} {cause}" for count, cause in causes if count)
         totals = f". Together they got {self.changed:.6g} of the {self.asked:.6g} that was asked"

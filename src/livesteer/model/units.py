@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from livesteer.model.entries import Command
+from livesteer.model.programs import Program
 from livesteer.model.spec import ObjectSpec
 
 COORDINATES = "the coordinates"  # no parameter can have this name
@@ -21,6 +22,9 @@ def units_of(spec: ObjectSpec, command: Command) -> dict[str, str]:
             units[command.args[name]] = spec.fields[command.args[name]].unit
         else:
             units[name] = param.unit
+    if command.builtin and spec.traits.spatial and (program := command.args.get("program")):
+        tested = Program.unpack(bytes.fromhex(program)).inputs  # by its `where`
+        units |= {name: spec.fields[name].unit for name in tested if name in spec.fields}
     return {name: unit for name, unit in units.items() if unit}
 
 

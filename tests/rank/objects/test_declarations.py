@@ -65,7 +65,7 @@ def test_a_command(handler, check, cause):
     grid = livesteer.attach().mesh("grid", **MESH)
     with pytest.raises(UsageError, match=cause):
         grid.command(handler, check=check)
-    assert grid.handlers.keys() == grid.spec.commands.keys() == {"set", "add", "scatter"}
+    assert grid.handlers.keys() == grid.spec.commands.keys() == {"set", "add", "scatter", "write"}
 
 
 def test_an_object_in_place_of_its_name_does_not_spoil_the_checkpoint():

@@ -456,7 +456,8 @@ class Applier:
 
     def _may_fail(self, command: Command) -> bool:
         """Whether it runs any of the solver's code, once it has been vetted. The same on all ranks."""
-        return not command.builtin or bool(self._watched.get(_field_of(command)))
+        is_tested = command.builtin and "field" in command.args and "program" in command.args  # `where` reads bindings.
+        return not command.builtin or is_tested or bool(self._watched.get(_field_of(command)))
 
     def _put_back(self, originals: Originals, edited_before: frozenset[str]) -> bool:
         """Collective, once a command has failed. False if cells must stay, as after a new layout. No parameter does."""
@@ -652,7 +653,7 @@ class Applier:
 
 def _passes_by(target: Steerable | None, command: Command) -> bool:
     """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
-    if not isinstance(target, Mesh) or command.name == "scatter" or "ids" in command.args:
+    if not isinstance(target, Mesh) or "value" not in command.args or "ids" in command.args:
         return False
     spec = target.spec
     box = command.args.get("region")

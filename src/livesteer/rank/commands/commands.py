@@ -759,6 +759,8 @@ class Commands:
             self._outcomes.note_revision(receipt)
         if not command.key:
             self._kinds.update(command.kinds & KINDS)
+            if command.name in (SCHEDULE, CANCEL) and index not in self.payloads.skipped:
+                self.payloads.set_aside(index, command.uploads, self._schedules.waiting)
             self._run_actions(self.timeline.before if overdue else None)
         return None if saved else command
 
@@ -1006,6 +1008,7 @@ class Commands:
         if saved and saved.step != self.timeline.step and self._repeats.has_firm_step(saved, rules):
             self._outcomes.disagree(saved, f"is due at step {self.timeline.step}")
         self._acting = index if schedule.format else 0  # Earlier formats gave it the index of the last entry.
-        receipt = self._outcomes.note_action(index, self._run(action, (), saved, rules), saved)
+        arrays = self.payloads.take(index, uploads) if (uploads := action.uploads) else ()
+        receipt = self._outcomes.note_action(index, self._run(action, arrays, saved, rules), saved)
         self._timings.note(action, receipt, self.pauses.paused)
         self._acting = 0

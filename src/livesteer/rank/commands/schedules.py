@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from livesteer.budget.controller import RECENT_S, TARGET
-from livesteer.model.entries import SCHEDULES_MAX, Command
+from livesteer.model.entries import SCHEDULED_BYTES_MAX, SCHEDULES_MAX, Command
 
 _ROUNDING, _SINGLE_ROUNDING, _OF_A_STEP = 1e-9, 2**-21, 1e-3
 _PRICED_FORMAT = 6  # From this format on, an action has no price only if the cost of one of its handlers is unknown.
@@ -70,6 +70,10 @@ def unpriced_handlers(schedule: Command) -> set[str]:
     return {it.name for it in schedule.of_objects if not it.builtin}
 
 
+def _size_of(schedule: Command) -> int:
+    return sum([it.nbytes for it in schedule.uploads])
+
+
 class Schedules:
     def __init__(self, waiting: dict[int, Command]) -> None:
         self.waiting: dict[int, Command] = {}  # by index
@@ -77,6 +81,7 @@ class Schedules:
         self._by_step: list[tuple[float, int]] = []
         self._by_time: list[tuple[float, int]] = []
         self._cost_us = 0
+        self._bytes = 0  # of their large arrays
         self.for_fields = 0  # how many do more than set parameters
         self.next_time = math.inf
         self.timed = False  # some wait for a model time
@@ -90,6 +95,11 @@ class Schedules:
             return f"that moment has passed: the run had finished step {before.step}{time}"
         if len(self.waiting) >= SCHEDULES_MAX:
             return f"{SCHEDULES_MAX} actions are scheduled already; cancel some, or wait until they have run"
+        if (size := _size_of(schedule)) and self._bytes + size > SCHEDULED_BYTES_MAX:
+            return (
+                f"waiting schedules hold {self._bytes} bytes of large arrays, and with these {size} they would pass "
+                f"the limit of {SCHEDULED_BYTES_MAX >> 20} MiB; cancel some, or wait until they have run"
+            )
         return ""
 
     def overload(self, schedule: Command, first: Moment | None, before: Moment, step: int, pace: Pace) -> str:
@@ -184,6 +194,7 @@ class Schedules:
     def _count(self, schedule: Command, change: int) -> None:
         (action,) = schedule.parts
         self._cost_us += change * action.cost_us
+        self._bytes += change * _size_of(schedule)
         self.for_fields += change * (not sets_parameters(action))
         self.timed = bool(self._by_time)
         self.next_time = self._by_time[0][0] if self.timed else math.inf

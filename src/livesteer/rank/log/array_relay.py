@@ -9,7 +9,6 @@ Whether a collective is called depends only on what all ranks know alike, or on 
 
 from __future__ import annotations
 
-import math
 import mmap
 import os
 from collections.abc import Sequence
@@ -27,10 +26,6 @@ from livesteer.rank.collectives.comm import Communicator
 _AGENTS_S = 1.0  # Agents have this long to catch up with the first.
 _BYTES_PER_S = 16 << 20  # Copying so many takes a rank about a fiftieth of its time.
 _SLICE_BYTES_MIN, _SLICE_BYTES_MAX = 256 << 10, 8 << 20
-
-
-def _size_of(blob: Blob) -> int:
-    return math.prod(blob.shape) * np.dtype(blob.dtype).itemsize
 
 
 class ArrayRelay:
@@ -53,7 +48,7 @@ class ArrayRelay:
         """
         if blobs != self._blobs:
             self._forget()
-            pages = [-(-_size_of(it) // mmap.PAGESIZE) for it in blobs]
+            pages = [-(-it.nbytes // mmap.PAGESIZE) for it in blobs]
             self._blobs, self._starts = blobs, [mmap.PAGESIZE * it for it in accumulate(pages, initial=0)]
         self._lacking_s += since_s
         if self._place == len(blobs) or self._lacking_s < _AGENTS_S:
@@ -68,7 +63,7 @@ class ArrayRelay:
         if not self._file or blobs != self._blobs or self._place < len(blobs):
             return []
         return [
-            np.memmap(self._file, np.uint8, "c", at, _size_of(it)) for it, at in zip(blobs, self._starts, strict=False)
+            np.memmap(self._file, np.uint8, "c", at, it.nbytes) for it, at in zip(blobs, self._starts, strict=False)
         ]
 
     def note_applied(self, blobs: list[Blob]) -> None:
@@ -110,7 +105,7 @@ class ArrayRelay:
             if written < len(data):
                 self._close()
         self._offset += len(data)
-        if self._offset == _size_of(self._blobs[place]):
+        if self._offset == self._blobs[place].nbytes:
             self._place, self._offset = place + 1, 0
 
     def _close(self) -> None:

@@ -26,6 +26,7 @@ from livesteer.model.entries import (
     FORMAT,
     TRACK,
     Blob,
+    Command,
     Entry,
     Outcome,
     Progress,
@@ -38,7 +39,7 @@ from livesteer.model.release import OURS, Release, refusal
 from livesteer.rank.collectives.comm import Communicator, from_first
 from livesteer.rank.collectives.failures import end_job
 from livesteer.rank.log.launched import check_launch
-from livesteer.rank.log.ledger import decode_command
+from livesteer.rank.log.ledger import decode_command, may_have_blobs
 from livesteer.rank.log.revisions import RevisionSender
 from livesteer.rank.log.takeover import Lookout
 from livesteer.wire import codec
@@ -138,13 +139,14 @@ class LogSource:
 
             log = WholeLog.read(self._replay)
             progress = _adopt(progress, log.run_id)
-            script = self._with_blobs(log.replay(progress, skip, revise, keep))
+            script = self._with_blobs(log.replay(progress, skip, revise, keep), progress)
             return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()), revise=revise)
         if not self._folder:
             if not progress:
                 return AttemptStart(Script(""))
             dropped = sorted(progress.schedules.keys() & skip)
-            return AttemptStart(Script(progress.run_id, skipped=dropped, attempt=progress.attempt), progress)
+            script = Script(progress.run_id, skipped=dropped, attempt=progress.attempt)
+            return AttemptStart(self._with_blobs(script, progress), progress)
         from livesteer.rank.log.log_client import LogClient
         from livesteer.rank.log.run_folder import RunFolder
 
@@ -155,7 +157,7 @@ class LogSource:
         attempt, script = self._client.begin(progress, skip, revise, keep, _abandoned_attempt(cluster.run_id, progress))
         self.run_folder = RunFolder(Lookout(Path(self._folder), cluster.run_id, attempt), cluster)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
-        return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster), revise=revise)
+        return AttemptStart(self._with_blobs(script, progress), progress, attempt, _for_ranks(cluster), revise=revise)
 
     def seal(self, attempt: int, step: int, after: int | None, digest: bytes = b"") -> Ending:
         """Close the log, and get the entries that follow `after`, whose hash is `digest`, as far as they can be had."""
@@ -165,7 +167,7 @@ class LogSource:
         try:
             last, self.run_folder = self._client.seal(attempt, step), None
             for entry in self._client.entries(last if after is None else after, last):
-                self._fetch_blobs([] if entry.index in self._skipped else [entry])
+                self._fetch_blobs([] if entry.index in self._skipped else [decode_command(entry.body)])
                 entries.append(entry)
         except SteeringError as error:
             logger.warning("closing without the log: %s", error)
@@ -198,15 +200,16 @@ class LogSource:
         self._spool.seek(start)
         return self._spool.read(size)
 
-    def _with_blobs(self, script: Script) -> Script:
-        """Make sure of the script's arrays now, while a failure can still be told to all ranks."""
+    def _with_blobs(self, script: Script, progress: Progress | None) -> Script:
+        """Make sure of the arrays of the script and of waiting schedules, while all ranks can be told of a failure."""
         self._skipped = set(script.skipped)
-        self._fetch_blobs([entry for entry in script.entries if entry.index not in self._skipped])
+        commands = {it.index: decode_command(it.body) for it in script.entries if may_have_blobs(it.body)}
+        commands |= progress.schedules if progress else {}
+        self._fetch_blobs([it for index, it in commands.items() if index not in self._skipped])
         return script
 
-    def _fetch_blobs(self, entries: list[Entry]) -> None:
-        needed = [decode_command(entry.body).uploads for entry in entries]
-        for blob in {blob.digest: blob for blobs in needed for blob in blobs}.values():
+    def _fetch_blobs(self, commands: list[Command]) -> None:
+        for blob in {blob.digest: blob for it in commands for blob in it.uploads}.values():
             if not self._client:
                 self.read_blob(blob)
             elif blob.digest not in self._spooled:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +20,7 @@ class Payloads:
         self.skipped: frozenset[int] = frozenset()
         self._folder, self._comm, self._read = folder, comm, read
         self._mapped: dict[int, list[np.ndarray]] = {}  # by entry
+        self._scheduled: dict[int, list[np.ndarray]] = {}  # for actions that have yet to run, by entry
         self._scripted = 0
         self._relay = ArrayRelay(folder, comm)
 
@@ -50,8 +51,19 @@ class Payloads:
         blobs, own = decode_command(entry.body).uploads, self._mapped.get(entry.index, [])
         return self._relay.pass_on(blobs, own, holder, ballots * ballots_apart_s, ballots_apart_s)
 
+    def set_aside(self, index: int, blobs: list[Blob], waiting: Container[int]) -> None:
+        """Keep a schedule's arrays for its action, and drop those of the schedules that are not `waiting`.
+
+        A script's arrays stay with rank 0 until they are taken.
+        """
+        if blobs and index > self._scripted:
+            self._scheduled[index] = self.take(index, blobs)
+        self._scheduled = {own: arrays for own, arrays in self._scheduled.items() if own in waiting}
+
     def take(self, index: int, blobs: list[Blob]) -> list[np.ndarray]:
         """An entry's arrays, which the solver may keep and write to. Collective, for an entry of a script."""
+        if index in self._scheduled:
+            return self._scheduled.pop(index)
         mapped, comm, arrays = self._mapped.pop(index, []), self._comm, []
         self._relay.note_applied(blobs)
         for place, blob in enumerate(blobs):

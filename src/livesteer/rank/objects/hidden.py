@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.commands.cells import blocks
-from livesteer.commands.outlines import Outline, gaps_of_level
+from livesteer.commands.outlines import Outline, gaps_of_level, patches_near
 from livesteer.commands.polygons import ranges
 from livesteer.commands.reach import is_gather, shadows
 from livesteer.model.entries import EXACT_FORMAT, Command
@@ -81,10 +81,10 @@ def _in_gaps(mesh: Mesh, field: str, outline: Outline) -> Iterator[np.ndarray]:
     layout, grid = mesh.layout, grid_of(mesh.spec).staggered(stagger_of(mesh.spec, field))
     for level in np.unique(layout.level).tolist():
         lo, hi = layout.lo[layout.level == level], layout.hi[layout.level == level]
-        hi = hi + extras(grid.stagger, grid.dim) * (hi * grid.scales[level] == grid.counts)  # so each face counts once
         first, end = gaps_of_level(grid, level, outline, np.array([lo.min(0), hi.max(0)])).swapaxes(0, 1)
         if not len(first):
             continue
+        first = first - extras(grid.stagger, grid.dim)  # A face or vertex belongs to the cells on both its sides.
         patches, gaps = _meeting(lo, hi, first, end)
         first, end = np.maximum(lo[patches], first[gaps]), np.minimum(hi[patches], end[gaps])
         for axis in range(grid.dim):  # Each box becomes its cells.
@@ -95,34 +95,47 @@ def _in_gaps(mesh: Mesh, field: str, outline: Outline) -> Iterator[np.ndarray]:
 
 
 def _at_seams(mesh: Mesh, field: str, outline: Outline) -> Iterator[np.ndarray]:
-    """Coarser cells that would border this rank's patches, if the region slips between one and its finer neighbour."""
-    layout, grid = mesh.layout, grid_of(mesh.spec)
-    if stagger_of(mesh.spec, field) or outline.region.is_box or outline.is_plump:
+    """Coarser cells that would border this rank's patches, if the region slips between a value there and a finer one.
+
+    Wherever a field's values lie, each half of a cell has one of them. So two values are neighbours if their halves
+    face each other across a patch's edge.
+    """
+    layout, grid = mesh.layout, grid_of(mesh.spec).staggered(stagger_of(mesh.spec, field))
+    if outline.region.is_box or outline.is_plump:
         return
-    for level, coarser in [(it, coarser) for it in np.unique(layout.level).tolist() for coarser in range(it)]:
-        ratio, (first, end) = grid.scales[coarser] // grid.scales[level], grid.span(outline.region.bounds, level)
-        last = np.array(grid.counts) // grid.scales[level] - 1
-        is_near = (layout.level == level) & ((layout.lo < end + ratio) & (layout.hi > first - ratio)).all(1)
-        lo, hi = layout.lo[is_near], layout.hi[is_near]
-        low, high = [_positions(grid, level, it.clip(0, last)) for it in (lo - ratio, hi + ratio)]
-        crossed = np.unique(outline.crossing((low + high) / 2, (high - low) / 2)[0])
-        lo, hi = lo[crossed], hi[crossed]
-        for axis, is_far in product((0, 1), (False, True)):
-            faces = (hi if is_far else lo)[:, axis]
-            own = np.flatnonzero((faces % ratio[axis] == 0) & (faces > 0) & (faces <= last[axis]))
-            patches, along = ranges(lo[own, 1 - axis], hi[own, 1 - axis])
-            inner, outer = (cells := np.maximum(lo, first)[own[patches]]), cells.copy()
-            inner[:, 1 - axis] = outer[:, 1 - axis] = along
-            inner[:, axis], outer[:, axis] = faces[own[patches]] - is_far, faces[own[patches]] - (not is_far)
-            outer //= ratio
-            a, b = _positions(grid, level, inner), _positions(grid, coarser, outer)
-            links, sides = outline.crossing((a + b) / 2, np.abs(b - a) / 2 + grid.thinnest(1 - axis) / 8)
-            outer = outer[links[outline.gaps(links, sides, a[links], b[links])[0]]]
-            yield _in_a_gap(grid, coarser, outer)
+    reach = np.array([grid.thickest(0), grid.thickest(1)])
+    for level, own in patches_near(mesh.spec, layout, outline, reach, first_level=1):
+        first = grid.span(outline.region.bounds, level)[0]
+        inner, outer = _facing_halves(layout.lo[own], layout.hi[own], first, grid.stagger)
+        is_inside = ((outer >= 0) & (outer < 2 * np.array(grid.counts) // grid.scales[level]))[:, :2].all(1)
+        for coarser in range(level):
+            ratio = grid.scales[coarser] // grid.scales[level]
+            kept = np.flatnonzero(is_inside & (inner // (2 * ratio) != outer // (2 * ratio)).any(1))
+            a, b = _positions(grid, level, inner[kept]), _positions(grid, coarser, outer[kept] // ratio)
+            links, sides = outline.crossing((a + b) / 2, np.abs(b - a) / 2 + reach / grid.refinement[level, :2] / 8)
+            if len(links):
+                slipped = kept[links[outline.gaps(links, sides, a[links], b[links])[0]]]
+                yield _in_a_gap(grid, coarser, outer[slipped] // (2 * ratio))
 
 
-def _positions(grid: Grid, level: int, cells: np.ndarray) -> np.ndarray:
-    return np.column_stack([grid.centres(level, it, cells[:, it]) for it in (0, 1)])
+def _facing_halves(lo: np.ndarray, hi: np.ndarray, first: np.ndarray, stagger: int) -> tuple[np.ndarray, np.ndarray]:
+    """The half cells along the inside of some patches' sides, and those outside. In 3-D they are of one layer."""
+    inner: list[np.ndarray] = []
+    outer: list[np.ndarray] = []
+    for axis, is_far in product((0, 1), (False, True)):
+        count = 1 + (stagger >> (1 - axis) & 1)  # Where a cell's two halves have one value, one of them will do.
+        patches, along = ranges(count * lo[:, 1 - axis], count * hi[:, 1 - axis])
+        along *= 2 // count
+        for found, is_before in ((inner, is_far), (outer, not is_far)):
+            found.append(halves := 2 * np.maximum(lo, first)[patches])
+            halves[:, 1 - axis] = along
+            halves[:, axis] = 2 * (hi if is_far else lo)[patches, axis] - is_before
+    return np.concatenate(inner), np.concatenate(outer)
+
+
+def _positions(grid: Grid, level: int, halves: np.ndarray) -> np.ndarray:
+    """Of the values that some half cells have."""
+    return np.column_stack([grid.centres(level, it, (halves[:, it] + (grid.stagger >> it & 1)) // 2) for it in (0, 1)])
 
 
 def _in_a_gap(grid: Grid, level: int, cells: np.ndarray) -> np.ndarray:

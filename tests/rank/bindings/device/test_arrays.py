@@ -25,6 +25,7 @@ from tests.rank.bindings.device.libraries import LIBRARIES, OnlyDLPack, treat_as
 from tests.views.meshes import carried
 
 POLYGON = {"type": "Polygon", "coordinates": [[[0.1, 0.1], [7.9, 0.2], [7.7, 3.9], [0.3, 3.5], [0.1, 0.1]]]}
+LINE = {"type": "LineString", "coordinates": [[0.1, 0.1], [4.0, 2.0], [7.7, 0.9]]}
 FORMS = {
     "lone": {"cells": (400, 150), "patches": [(0, (0, 0), (400, 150))], "ghosts": 1},
     "globe": {"cells": (200, 100), "patches": [(0, (0, 0), (200, 100))], "crs": "EPSG:4326"},
@@ -202,6 +203,8 @@ def test_writes_reach_the_solver_as_they_do_in_numpy(library, form):
         ("set", {"field": "v", "value": 0.1, "region": POLYGON if form == "lone" else box}),
         ("add", {"field": "id", "value": 1, "region": box}),
         ("scatter", {"field": "u", "values": np.arange(2.0**dim).reshape((2,) * dim), "region": box}),
+        ("write", {"field": "u", "value": np.ones((2,) * dim), "how": "add", "where": "speed > 1 and zone != 2"}),
+        ("write", {"field": "v", "value": 0.5, "how": "max", "region": LINE if dim == 2 else box, "where": "u > 0"}),
     ]:
         before = other.own(args["field"])
         assert other.write(name, **args) == plain.write(name, **args)
