@@ -474,7 +474,7 @@ PyObject *py_cut(PyObject *module, PyObject *args);
 
 /* ---- writes.c ---- */
 
-PyObject *py_means(PyObject *module, PyObject *args);
+PyObject *py_resample_patches(PyObject *module, PyObject *args);
 PyObject *py_sweep(PyObject *module, PyObject *args);
 PyObject *py_uncover(PyObject *module, PyObject *args);
 

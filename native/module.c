@@ -63,7 +63,7 @@ static PyMethodDef functions[] = {
     {"cover", py_cover, METH_O},
     {"cover_points", shielded_cover_points, METH_VARARGS},
     {"cut", shielded_cut, METH_VARARGS},
-    {"means", py_means, METH_VARARGS},
+    {"resample_patches", py_resample_patches, METH_VARARGS},
     {"sweep", py_sweep, METH_VARARGS},
     {"digest", py_digest, METH_VARARGS},
     {"evaluate", shielded_evaluate, METH_VARARGS},

@@ -1,5 +1,4 @@
-/* The loops of built-in writes: one number, set or added in a box of floats, and a scatter's means along one axis.
- * The rules are in livesteer/commands. */
+/* The loops of built-in writes of one number, set or added in a box of floats. The rules are in livesteer/commands. */
 #include "kernels.h"
 
 enum { READ, SET, ADD, SAVE, RESTORE };
@@ -176,44 +175,4 @@ PyObject *py_sweep(PyObject *module, PyObject *args) {
     PyBuffer_Release(&rows.view), PyBuffer_Release(&array.view);
     if (sweep.unordered) sweep.least = sweep.most = NAN;
     return failed ? NULL : Py_BuildValue("dd", sweep.least, sweep.most);
-}
-
-/* Rounding must not move a mean outside the values that it is of, which keeps a constant exact. */
-static int take_means(const Py_buffer *from, const Py_buffer *to, const int64_t *elements, const double *weights,
-                      Py_ssize_t stretches, const int64_t *starts) {
-    for (Py_ssize_t at = 0; at < stretches; at++)
-        if (elements[at] < elements[0] || elements[at] - elements[0] >= from->shape[0]) return malformed();
-    for (Py_ssize_t cell = 0; cell < to->shape[0]; cell++) {
-        if (starts[cell] < 0 || starts[cell + 1] > stretches) return malformed();
-        for (Py_ssize_t y = 0; y < to->shape[1]; y++)
-            for (Py_ssize_t x = 0; x < to->shape[2]; x++) {
-                const char *line = (char *)from->buf + y * from->strides[1] + x * from->strides[2];
-                double mean = 0, low = INFINITY, high = -INFINITY;
-                for (int64_t at = starts[cell]; at < starts[cell + 1]; at++) {
-                    double value = LOAD(double, line + (elements[at] - elements[0]) * from->strides[0]);
-                    mean += value * weights[at];
-                    low = value < low ? value : low, high = value > high ? value : high;
-                }
-                mean = mean < low ? low : mean > high ? high : mean;
-                memcpy((char *)to->buf + cell * to->strides[0] + y * to->strides[1] + x * to->strides[2], &mean, 8);
-            }
-    }
-    return 0;
-}
-
-PyObject *py_means(PyObject *module, PyObject *args) {
-    PyObject *data, *out;
-    Py_buffer elements, weights, starts;
-    Array from = {0}, to = {0};
-    if (!PyArg_ParseTuple(args, "OOy*y*y*", &data, &out, &elements, &weights, &starts)) return NULL;
-    int failed = array_open_as(&from, data, F8, 3, -1) || array_open_as(&to, out, F8, 3, -1);
-    if (!failed) {
-        bool fits = !to.view.readonly && starts.len / 8 == to.view.shape[0] + 1 && elements.len == weights.len &&
-                    from.view.shape[1] == to.view.shape[1] && from.view.shape[2] == to.view.shape[2];
-        failed = fits ? take_means(&from.view, &to.view, elements.buf, weights.buf, weights.len / 8, starts.buf)
-                      : malformed();
-    }
-    PyBuffer_Release(&from.view), PyBuffer_Release(&to.view);
-    PyBuffer_Release(&elements), PyBuffer_Release(&weights), PyBuffer_Release(&starts);
-    return failed ? NULL : Py_NewRef(Py_None);
 }

@@ -149,8 +149,8 @@ def cut(
 ) -> bytes:
     """Eight int64 for each patch that has a centre in a box: itself, its level, and first and end cells by axis."""
 
-def means(data: np.ndarray, out: np.ndarray, elements: np.ndarray, weights: np.ndarray, starts: np.ndarray, /) -> None:
-    """Weighted means along the first of three axes. `data` begins at `elements[0]`: see commands/resampling.py."""
+def resample_patches(values: np.ndarray, out: np.ndarray, tables: Any, firsts: np.ndarray, method: int, /) -> None:
+    """Fills `out`, of (patches, z, y, x), from each patch's `firsts` in three tables: see commands/resampling.py."""
 
 def sweep(
     storage: Any,

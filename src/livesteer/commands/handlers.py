@@ -172,12 +172,13 @@ def _stage_array(
     grid = grid_of(target.spec).staggered(stagger_of(target.spec, write.field))
     if patches is not None:
         saved = SavedPatches(grid, target.layout, patches, values, known, resample, radians, finer)
-        return _stage_known(write, region, saved.take)
+        return _stage_known(write, _find(write, region), saved.take)
     box = grid.box(region.bounds if extent is None else extent.tolist())
     array = Stretched(grid, values, box, radians)
     if known is not None:
         mask = Stretched(grid, known.reshape(values.shape), box)
-        return _stage_known(write, region, partial(_take_known, array, mask, resample))
+        found = mask.lay_over(array.lay_over(_find(write, region)))
+        return _stage_known(write, found, partial(_take_known, array, mask, resample))
     if resample in EXTREMES and (target.rules >= EXACT_FORMAT or (region.is_box and extent is None)):
         return _stage_extremes(write, region, array, resample, fills_region=extent is None)
     found = _find(write, region)
@@ -192,12 +193,12 @@ def _stage_array(
         is_checked = any(np.diff(grid.span(region.bounds, it), axis=0).all() for it in range(len(grid.scales)))
     if is_checked and region.is_box:
         asked = array if is_whole else Stretched(grid, values, box, radians, grid.box(region.bounds))
-        for block in _find(write, region, overlapping):
+        for block in () if asked.covers_domain else asked.lay_over(_find(write, region, overlapping)):
             write.fall_short(asked.straddled(block, region))
     elif is_checked:
         corners, walls = np.reshape(box, (2, 3)), np.array([grid.low, grid.high])
         write.fall_short(InPolygon(values, corners, region, walls).straddled(grid, target.layout))
-    return _stage_cells(write, found, partial(array.reduce, method=resample))
+    return _stage_cells(write, array.lay_over(found), partial(array.reduce, method=resample))
 
 
 def _take_known(array: Stretched, known: Stretched, method: str, block: PatchCells) -> Taken:
@@ -207,7 +208,7 @@ def _take_known(array: Stretched, known: Stretched, method: str, block: PatchCel
     return array.reduce(block, method), known.reduce(block, MIN) != 0
 
 
-def _stage_known(write: Write, region: Region, take: Callable[[PatchCells], Taken]) -> Staged:
+def _stage_known(write: Write, found: list[PatchCells], take: Callable[[PatchCells], Taken]) -> Staged:
     """Cells that have no value are left alone. They fall short, unless they still hold no number."""
 
     def values(block: PatchCells) -> np.ndarray:
@@ -218,7 +219,7 @@ def _stage_known(write: Write, region: Region, take: Callable[[PatchCells], Take
             block.mask = block.mask & known
         return new
 
-    return _stage_cells(write, _find(write, region), values)
+    return _stage_cells(write, found, values)
 
 
 def _stage_extremes(write: Write, region: Region, array: Stretched, method: str, fills_region: bool) -> Staged:
@@ -242,7 +243,8 @@ def _stage_extremes(write: Write, region: Region, array: Stretched, method: str,
         block.mask = block.mask & (coverage > 0)
         return write.competed(EXTREMES[method], cells, array.reduce(block, method), is_partly)
 
-    return _stage_cells(write, _find(write, region, overlapping if region.is_box and fills_region else reached), values)
+    found = _find(write, region, overlapping if region.is_box and fills_region else reached)
+    return _stage_cells(write, array.lay_over(found), values)
 
 
 def check_components(field: str, values: Any, stored: np.ndarray) -> None:

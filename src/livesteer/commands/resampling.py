@@ -6,14 +6,15 @@ A cell's result depends only on its own edges, so it is the same, to the last bi
 from __future__ import annotations
 
 import math
-from functools import cached_property
-from typing import Any, NamedTuple
+from functools import cached_property, partial, reduce
+from typing import NamedTuple
 
 import numpy as np
 
 from livesteer import _native
 from livesteer.commands.cells import PatchCells
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import WHOLE_END
 from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
@@ -23,7 +24,8 @@ CELLS = "cells"  # No resampling: the array has one element for each value of th
 MEANS = (MEAN, SURFACE)  # They write the same values, and only the first promises to keep the integral.
 EXTREMES = {MAX: np.fmax, MIN: np.fmin}
 _WITHIN = "within"  # This method is the mean, with zeros beyond the array's ends.
-_SLAB_ELEMENTS = 1 << 20  # This bounds the temporary arrays of a patch that lies under a large array.
+_KERNELS = {MEAN: 0, SURFACE: 0, MAX: 1, MIN: 2, _WITHIN: 3}  # as native/resampling.c numbers them
+_SLAB_ELEMENTS = 1 << 20  # This bounds the temporary arrays.
 _SLIVER = 1e-6  # An overlap of less than this share of a cell and of an element is rounding.
 NOTABLE = 0.01  # An edge is reported if it misplaces this share of the array's integral.
 
@@ -53,27 +55,20 @@ def magnitude(values: np.ndarray, box: np.ndarray, corners: np.ndarray) -> float
 
 
 class _Overlaps(NamedTuple):
-    """A row of cells along one axis, cut into stretches that each lie in one cell and one element."""
+    """Some of a level's cells along one axis, cut into stretches that each lie in one cell and one element.
 
+    The cells between two runs of them count as one.
+    """
+
+    cells: np.ndarray  # their numbers, and then that of the next
     elements: np.ndarray  # of each stretch
     weights: np.ndarray  # each stretch's share of its cell
     within: np.ndarray  # the same, but 0 for the stretches beyond the array's ends
     starts: np.ndarray  # each cell's first stretch, and then their number
     coverage: np.ndarray  # the share of each cell that the array covers
-    covered: bool  # It covers them all, wholly.
 
-    def cut(self, first: int, end: int) -> _Overlaps:
-        """Only some of the cells."""
-        starts = self.starts[first : end + 1]
-        own = slice(starts[0], starts[-1])
-        return _Overlaps(
-            self.elements[own],
-            self.weights[own],
-            self.within[own],
-            starts - starts[0],
-            self.coverage[first:end],
-            self.covered,
-        )
+
+_FLAT = np.zeros(1, np.int64), np.ones(1), np.arange(2)  # The kernel takes a 2-D mesh as one layer.
 
 
 class Stretched:
@@ -81,6 +76,7 @@ class Stretched:
 
     `radians` is the size of the unit of y, if y is a latitude, and otherwise 0.
     With a `part`, which is a box too, it counts as ending there when its integral is checked.
+    Call `lay_over` before `reduce`, `coverage` or `straddled`.
     """
 
     def __init__(
@@ -91,7 +87,7 @@ class Stretched:
         self._box = box
         self._part = part
         self._radians = radians
-        self._known: dict[tuple[int, int, int, int], _Overlaps] = {}
+        self._overlaps: dict[int, list[_Overlaps]] = {}  # by level and axis
         self._misplacing: dict[int, bool] = {}  # by level
 
     def sample(self, block: PatchCells, forgives_rounding: bool) -> np.ndarray:
@@ -115,14 +111,58 @@ class Stretched:
     def _span(self) -> np.ndarray:
         return self._grid.span(self._box)
 
-    @np.errstate(all="ignore")
+    def lay_over(self, blocks: list[PatchCells]) -> list[PatchCells]:
+        """Work out once how the elements overlap the rows and columns that these blocks have. Gives them back."""
+        for level in {it.level for it in blocks}:
+            by_axis = zip(*[it.indices() for it in blocks if it.level == level], strict=True)
+            cells = [np.unique(np.concatenate(it, axis=None)) for it in by_axis]
+            self._overlaps[level] = [self._along(level, axis, np.union1d(it, it + 1)) for axis, it in enumerate(cells)]
+        return blocks
+
     def reduce(self, block: PatchCells, method: str) -> np.ndarray:
         """The mean, maximum or minimum of the elements that each cell overlaps."""
-        return np.stack([self._reduce_patch(axes, method) for axes in self._overlaps(block)])
+        places, firsts = self._places(block), np.zeros((len(block.rows), 3), np.int64)
+        for axis, it in enumerate(places):
+            firsts[:, 2 - axis] = it.reshape(len(firsts), -1)[:, 0]
+        axes = self._overlaps[block.level][::-1]
+        tables = [(it.elements, it.within if method == _WITHIN else it.weights, it.starts) for it in axes]
+        values, decoded = self._coded if method in EXTREMES else (self._readable, None)
+        found = np.empty(np.broadcast_shapes(*[it.shape for it in places]))
+        if len(axes) == 2:
+            _native.resample_patches(values[None], found[:, None], [_FLAT, *tables], firsts, _KERNELS[method])
+        else:
+            _native.resample_patches(values, found, tables, firsts, _KERNELS[method])
+        return found if decoded is None else decoded[found.astype(np.intp)]
+
+    @cached_property
+    def _readable(self) -> np.ndarray:
+        """The array, in a type that the kernel reads."""
+        dtype = self._values.dtype
+        if dtype.kind == "b":
+            return self._values.view(np.uint8)
+        return self._values if dtype.isnative and dtype.char not in "eg" else self._values.astype(np.float64)
+
+    @cached_property
+    def _coded(self) -> tuple[np.ndarray, np.ndarray | None]:
+        """The kernel works in float64. So whole numbers beyond 2^53 go by their places in a sorted list."""
+        values = self._readable
+        if values.dtype.kind == "f" or values.itemsize < 8 or max(-int(values.min()), int(values.max())) < WHOLE_END:
+            return values, None
+        listed, places = np.unique(values, return_inverse=True)
+        return places.reshape(values.shape), listed
 
     def coverage(self, block: PatchCells) -> np.ndarray:
         """The share of each cell that the array covers."""
-        return np.stack([math.prod(np.ix_(*[it.coverage for it in axes])) for axes in self._overlaps(block)])
+        by_axis = zip(self._overlaps[block.level], self._places(block), strict=True)
+        return reduce(np.multiply, [it.coverage[at] for it, at in by_axis])
+
+    def _places(self, block: PatchCells) -> list[np.ndarray]:
+        """Those of its `indices` among the level's overlaps."""
+        return [it.cells.searchsorted(at) for it, at in zip(self._overlaps[block.level], block.indices(), strict=True)]
+
+    @property
+    def covers_domain(self) -> bool:
+        return bool((self._clipped(self._part or self._box) == (self._grid.low, self._grid.high)).all())
 
     def lies_in(self, box: Region) -> bool:
         """Whether the box takes all of the array that is over the domain, and so selects no part of it."""
@@ -135,20 +175,15 @@ class Stretched:
         No rank sees the whole edge, so they are reported if cells of their size would misplace a notable share along
         all of it. That depends on no placement, and finer cells elsewhere only follow the edge more closely.
         """
-        found, grid = None, self._grid
-        for at, axes in enumerate(self._overlaps(block)):
-            if all([it.covered for it in axes]) or not self._misplaces(block.level):
-                continue
-            selected = box.contains(*[it[at] for it in block.centres()])
-            asked, got = self._reduce_patch(axes, _WITHIN), self._reduce_patch(axes, MEAN) * selected
-            off = (asked != got) & (math.prod(np.ix_(*[it.coverage for it in axes])) < 1)
-            if count := int(np.count_nonzero(off)):
-                spans = [np.arange(first, end + 1) for first, end in block.spans()[at]]
-                sides = [np.diff(grid.edges(block.level, axis, it)) for axis, it in enumerate(spans)]
-                areas = math.prod(np.ix_(*sides[::-1]))
-                totals = float((asked * areas)[off].sum()), float((got * areas)[off].sum())
-                found += Shortfall(straddling=count, asked=totals[0], changed=totals[1])
-        return found
+        if (coverage := self.coverage(block)).min() == 1 or not self._misplaces(block.level):
+            return None
+        asked, got = self.reduce(block, _WITHIN), self.reduce(block, MEAN) * box.contains(*block.centres())
+        if not (off := (asked != got) & (coverage < 1)).any():
+            return None
+        edges = partial(self._grid.edges, block.level)
+        areas = math.prod([edges(axis, it + 1) - edges(axis, it) for axis, it in enumerate(block.indices())])
+        totals = float((asked * areas)[off].sum()), float((got * areas)[off].sum())
+        return Shortfall(straddling=int(off.sum()), asked=totals[0], changed=totals[1])
 
     @cached_property
     def _element(self) -> list[float]:
@@ -173,22 +208,11 @@ class Stretched:
             self._misplacing[level] = asked + written - 2 * kept > NOTABLE * asked
         return self._misplacing[level]
 
-    def _overlaps(self, block: PatchCells) -> list[list[_Overlaps]]:
-        """For each patch, along each of the array's axes."""
-        found = []
-        for spans in block.spans():
-            keys = [(block.level, axis, first, end) for axis, (first, end) in enumerate(spans)][::-1]
-            for key in keys:
-                if key not in self._known:
-                    self._known[key] = self._along(*key)
-            found.append([self._known[key] for key in keys])
-        return found
-
-    def _along(self, level: int, axis: int, first: int, end: int) -> _Overlaps:
+    def _along(self, level: int, axis: int, cells: np.ndarray) -> _Overlaps:
         size, element, low = self._values.shape[-1 - axis], self._element[axis], self._box[axis]
         grid, origin = self._grid, self._grid.low[axis]
         spacing = grid.thinnest(axis) if axis in grid.marks else grid.by_level[level][1][axis]
-        edges = (grid.edges(level, axis, np.arange(first, end + 1)) - low) / element  # in elements, as all that follows
+        edges = (grid.edges(level, axis, cells) - low) / element  # in elements, as all that follows
         rounding = 8 * np.spacing(max(abs(low), abs(self._box[axis + 3]), abs(origin)))
         slack = min(_SLIVER * min(element, spacing) + rounding, spacing / 8) / element
         edges = np.where(np.abs(edges - edges.round()) <= slack, edges.round(), edges)
@@ -205,39 +229,5 @@ class Stretched:
         inside, totals = (cuts[:-1] >= ends[0]) & (cuts[1:] <= ends[1]), np.add.reduceat(lengths, starts[:-1])
         weights = lengths / np.repeat(totals, np.diff(starts))
         coverage = np.add.reduceat(lengths * inside, starts[:-1]) / totals
-        return _Overlaps(
-            cuts[:-1].clip(0, size - 1).astype(np.int64),
-            weights,
-            weights * inside,
-            starts,
-            coverage,
-            bool(coverage.min() == 1),
-        )
-
-    def _reduce_patch(self, axes: list[_Overlaps], method: str) -> np.ndarray:
-        cells = len(axes[0].coverage)
-        if cells > 1 and math.prod([len(it.elements) for it in axes]) > _SLAB_ELEMENTS:
-            halves = axes[0].cut(0, cells // 2), axes[0].cut(cells // 2, cells)
-            return np.concatenate([self._reduce_patch([half, *axes[1:]], method) for half in halves])
-        data = self._values[tuple([slice(it.elements[0], it.elements[-1] + 1) for it in axes])]
-        for at, overlaps in enumerate(axes):
-            data = _reduce_axis(data, at, overlaps, method)
-        return data
-
-
-def _reduce_axis(data: np.ndarray, at: int, overlaps: _Overlaps, method: str) -> Any:
-    """From the elements along one axis to a value for each cell."""
-    starts = overlaps.starts[:-1]
-    if method in MEANS and len(starts) < len(overlaps.elements):
-        means = np.empty((*data.shape[:at], len(starts), *data.shape[at + 1 :]))
-        ends = [
-            (it if it.ndim == 3 else it[None]).swapaxes(0, at - data.ndim) for it in (np.asarray(data, float), means)
-        ]
-        _native.means(ends[0], ends[1], overlaps.elements, overlaps.weights, overlaps.starts)
-        return means
-    data = data.take(overlaps.elements - overlaps.elements[0], at)
-    if method in EXTREMES:
-        return EXTREMES[method].reduceat(data, starts, at)
-    if method == _WITHIN:
-        return np.add.reduceat(data * overlaps.within.reshape(-1, *(1,) * (data.ndim - 1 - at)), starts, at)
-    return data
+        elements = cuts[:-1].clip(0, size - 1).astype(np.int64)
+        return _Overlaps(cells, elements, weights, weights * inside, starts, coverage)
