@@ -48,11 +48,6 @@ def test_it_moves_only_once_it_has_taken_enough_to_be_worth_a_move(monkeypatch):
     assert machine.step(12, 1.3e-4)[0] == [0] * 4 + [1] * 4 + [2] * 4
 
 
-def test_it_stays_on_a_core_that_has_about_as_much_slack_as_the_others(monkeypatch):
-    machine = Machine(monkeypatch, [(core, 0.008) for core in range(4)])
-    assert machine.step(10, 2.5e-4) == ([0] * 10, 0.0)
-
-
 def test_work_beyond_all_slack_is_spread_evenly(monkeypatch):
     machine = Machine(monkeypatch, [(0, 0.004), (1, 0.004), (2, 0.0), (3, 0.0)])
     assert 0.005 <= machine.step(56, 0.0005)[1] <= 0.0065

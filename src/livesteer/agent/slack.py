@@ -16,7 +16,6 @@ from collections.abc import Iterable
 from time import monotonic
 
 _VISIT_S = 5e-4  # a move takes a fifth of this, so shorter visits cost more than they spread
-_STAYING = 1.5  # A core that has slack left is given up only for one that has so many times as much.
 
 
 class Slack:
@@ -42,7 +41,7 @@ class Slack:
         if core not in left_s:  # somebody else has moved it
             return
         left_s[core] = here_s = left_s[core] - cpu_s
-        if max(here_s, _STAYING * here_s) < (most_s := max(left_s.values())) - _VISIT_S:
+        if here_s < (most_s := max(left_s.values())) - _VISIT_S:
             move([core for core, it in left_s.items() if it > most_s - _VISIT_S / 2])
 
     def count_among(self, cores: frozenset[int]) -> int:
