@@ -15,7 +15,7 @@ from typing import Any, Literal
 import numpy as np
 
 from tests.simulator.checks import require
-from tests.simulator.programs import FLOATS, Exchange, Program, Solver, State
+from tests.simulator.programs import FLOATS, PLANNED, Exchange, Program, Solver, State
 from tests.simulator.toy import PATCHES
 
 Form = Literal["one call", "three calls", "mixed"]
@@ -47,6 +47,7 @@ class OneCallSolver(Solver):
         self, program: OneCallProgram, steering: Any, rank: int, size: int, exchange: Exchange, saved: State, form: Form
     ) -> None:
         self._form = form
+        self._handling = -1, 0
         self._queues: list[Any] = []
         super().__init__(program, steering, rank, size, exchange, saved)
         if program.lazy:
@@ -112,6 +113,14 @@ class OneCallSolver(Solver):
             if self.program.proposes_vector
             else min([it * 7919 % 1009 for it in values if 0 < it < np.inf] + [1009])
         )
+
+    def _hear_edit(self, field: str, rows: Any) -> None:
+        """Only one rank refuses, so the others must take back what they have written."""
+        command = self.steering.step, self.steering.index
+        if rows is None:  # A handler's edit is never refused, and nor is its undoing.
+            self._handling = command
+        elif command != self._handling and self.steps % 2 and PATCHES // 2 in np.array(self._patches, int)[rows]:
+            raise RuntimeError(f"the middle is busy {PLANNED}")
 
     def _declare_stirring(self, row: Any) -> None:
         if not self.program.has_requests:

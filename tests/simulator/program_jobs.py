@@ -140,6 +140,21 @@ async def steer(user: User, random: Random, told: list[Outcome]) -> None:
         told.append(await ticket.wait(30))
 
 
+async def steer_in_a_burst(user: User, random: Random, told: list[Outcome]) -> None:
+    """Several commands that come to one step, and so share a vote."""
+
+    async def send(name: str, command: str, args: dict[str, Any]) -> None:
+        with contextlib.suppress(SteeringError):
+            told.append(await (await user.run[name].command(command, **args)).wait(30))
+
+    def draw() -> tuple[str, str, dict[str, Any]]:
+        if random.random() < 0.7:
+            return _draw_builtin(random)
+        return "row", "stir_if_fit", {"number": random.randrange(1000), "patch": random.randrange(PATCHES)}
+
+    await asyncio.gather(*[send(*draw()) for _ in range(random.randint(2, 6))])
+
+
 async def _pause(user: User, random: Random, told: list[Outcome]) -> None:
     """The others go on steering meanwhile. Some pauses are left to run out."""
     run, step_s = user.run, user.world.shape.step_s

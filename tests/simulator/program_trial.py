@@ -20,7 +20,7 @@ from livesteer.wire.api import Record
 from tests.simulator.checks import require
 from tests.simulator.loop import Violation
 from tests.simulator.one_call import FORMS, OneCallProgram
-from tests.simulator.program_jobs import Generated, Launch, ask, steer
+from tests.simulator.program_jobs import Generated, Launch, ask, steer, steer_in_a_burst
 from tests.simulator.programs import Program, State
 from tests.simulator.reference import describe, expected_states
 from tests.simulator.toy import PATCHES, Checkpoint, Job
@@ -73,7 +73,10 @@ class ProgramTrial(Trial):
 
     def _steer(self) -> None:
         user = self.random.choice(self.world.users)
-        user.process.create_task(steer(user, Random(self.random.random()), self._told))
+        is_burst = isinstance(self._launch.program, OneCallProgram) and self.random.random() < 0.3
+        user.process.create_task(
+            (steer_in_a_burst if is_burst else steer)(user, Random(self.random.random()), self._told)
+        )
         if self.random.random() < 0.2:
             user.process.create_task(ask(user, self._replies))
 

@@ -62,9 +62,9 @@ class _Object:
         self.command(take, name, check)
         return queue
 
-    def edit(self, field: str) -> Any:
+    def edit(self, field: str, rows: Any = None) -> Any:
         if self.on_edit:
-            self.on_edit(field, None)
+            self.on_edit(field, rows)
         return self[field]
 
     def accepts(self, command: Command) -> bool:
@@ -83,8 +83,9 @@ class _Object:
             self.values.update(args)
         else:
             left, _, right, _ = args["region"]
-            array = self.edit(args["field"])
-            for row in [row for row, x in enumerate(self.places) if left < x < right]:
+            rows = [row for row, x in enumerate(self.places) if left < x < right]
+            array = self.edit(args["field"], rows)
+            for row in rows:
                 array[row] += args["value"] - (array[row] if command.name == "set" else 0)
 
     def keep(self) -> Callable[[], None]:

@@ -11,7 +11,9 @@ import pytest
 
 from livesteer.rank.commands import pauses, plans, schedules, undo
 from livesteer.rank.commands.commands import Commands
+from livesteer.rank.commands.tentative import Tentative
 from livesteer.rank.commands.undo import Originals
+from livesteer.rank.commands.verdicts import Verdicts
 from livesteer.rank.log.ending import Sealer
 from livesteer.rank.log.repeats import Repeats
 from tests.simulator.program_trial import run_program_trial
@@ -19,6 +21,7 @@ from tests.simulator.trial import Result
 
 # Any change of timing gives a seed another story, so a batch goes on until it has reached all that it must.
 SEEDS_MIN, SEEDS_MAX = 15, 200  # `python -m tests.simulator --programs` runs any number.
+ONE_CALL_SEEDS = 120
 PARTS = 12  # for workers to share
 RARE = {"kill", "skip", "revision", "replay refused", "difference refused", "cured by revise"}
 RARE |= {"closing not passed", "closing repeated", "replay in parts", "last step shown", "ended in a blackout"}
@@ -32,8 +35,8 @@ RARE |= {
 }
 
 
-def trial(seed: int) -> Result:
-    result = run_program_trial(seed)
+def trial(seed: int, one_call: bool = False) -> Result:
+    result = run_program_trial(seed, one_call)
     gc.collect(1)
     return result
 
@@ -78,6 +81,33 @@ def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_bran
 def test_they_agree_in_all_the_seeds_that_the_rare_branches_might_have_needed(part):
     for result in map(trial, range(SEEDS_MIN + 1 + part, SEEDS_MAX, PARTS)):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
+
+
+@pytest.mark.parametrize("part", range(PARTS))
+def test_solvers_that_end_a_step_in_one_call_agree_with_the_history_in_either_form(part):
+    marks = set()
+    for seed in range(part, ONE_CALL_SEEDS, PARTS):
+        result = trial(seed, one_call=True)
+        assert not result.kind, f"see `python -m tests.simulator --one-call --tell {seed}`\n{result.detail}"
+        marks |= result.marks
+    assert {"one call, then three calls", "three calls, then one call", "failed in handler"} <= marks
+
+
+ONE_CALL_BUGS = {
+    "a handler leaves the earlier dt in force": (Verdicts, "note_change", lambda *_: None),
+    "writes that did not pass the vote stay": (Tentative, "_take_back", lambda it, kept: _forget(it._done, kept)),
+}
+
+
+def _forget(done: Any, kept: int) -> None:
+    while len(done) > kept:
+        done.pop()
+
+
+@pytest.mark.parametrize("bug", ONE_CALL_BUGS)
+def test_a_planted_bug_in_the_one_call_is_noticed(monkeypatch, bug):
+    monkeypatch.setattr(*ONE_CALL_BUGS[bug])
+    assert any(trial(seed, one_call=True).kind in ("state", "history", "ranks differ") for seed in range(30))
 
 
 BUGS = {
