@@ -7,7 +7,12 @@ static double cell = 10;
 
 static int64_t lay_out(void *data) { return livesteer_set_layout("row", 1, 2, (int[]){0}, (int[]){at, 0}, (int[]){at + 1, 1}); }
 static int64_t bind(void *data) { return livesteer_bind("row", "u", LIVESTEER_FLOAT64, &cell, 1); }
-static int64_t propose(void *data, double *values) { return values[0] = cell, values[1] = -cell, 0; }
+
+/* At the first step, the bounds come before the layout. */
+static int64_t propose(void *data, double *values) {
+    values[0] = cell, values[1] = -cell;
+    return livesteer_set_bounds("row", "u", 1, &cell, &cell);
+}
 
 static int64_t check_note(void *data) {
     double number;

@@ -61,6 +61,7 @@ class Bridge:
         self._requests: dict[tuple[str, str], tuple[deque[dict[str, Any]], dict[str, Param]]] = {}  # by object and name
         self._running: _Call | None = None  # whose handler or check is running
         self._call: _Call | None = None  # what LIVESTEER_ARGUMENTS reads: that, or the request that was last taken
+        self._lays_out_late = False  # True if a layout may be out of date until the solver's callback has run.
         self._allocations = Allocations()
         self._checkpoint = b""
 
@@ -110,6 +111,7 @@ class Bridge:
 
     def on_access(self, update: int, data: int) -> None:
         self._run.on_access(partial(self._run_callback, present(update, "update"), data))
+        self._lays_out_late = True
 
     def agree(self, value: float) -> float:
         return self._run.agree(value)
@@ -181,10 +183,10 @@ class Bridge:
         self._arrays[name].reset()
 
     def set_bounds(self, name: str, field: str, count: int, high: int, low: int) -> None:
-        mesh, shape = self._find(name, Mesh), (self._arrays[name].count,)
-        if (count,) != shape:
-            raise UsageError(f"{name} needs a bound for each of this rank's {shape[0]} patches, not {count}")
-        mesh.set_bounds(field, *[array_at(it, float, shape, "bounds").copy() if it else None for it in (high, low)])
+        mesh, patches = self._find(name, Mesh), self._arrays[name].count
+        if count != patches and not self._lays_out_late:
+            raise UsageError(f"{name} needs a bound for each of this rank's {patches} patches, not {count}")
+        mesh.set_bounds(field, *[array_at(it, float, (count,), "bounds").copy() if it else None for it in (high, low)])
 
     def unstructured(self, name: str, dim: int, domain: int, fields: str | None, options: str | None) -> None:
         mesh = self._run.unstructured(_named(name), **_spatial(dim, domain, fields, options))
