@@ -39,7 +39,7 @@ int main(int count, char **words) {
     livesteer_attach_mpi(MPI_COMM_WORLD, bytes ? saved : NULL, bytes, NULL);
     livesteer_parameters("job",
                          "given = {unit = 'default = 9, }'}, gain = {doc = \"it's \\\"[\", 'default' = 1e-1}, \"rate\" = {type = 'float32', default = 0.1},"
-                         "count={type='int',default=-7}, seed = {type = 'int64', default = 1152921504606846977}, stops = false, "
+                         "count.type='int',count . doc = '''it's {''',count.default=-7, seed = {type = 'int64', default = 1152921504606846977}, stops = false, "
                          "label = {default = 'a, b = {c}', max_bytes = 16}, list = {type = 'array', default = [[1, 2], [3, 4.5]]}, "
                          "absent = {type = 'float', nullable = true}, zone = {type = 'region', default = [0, 0, 1, 1]}",
                          1, (double[]){1.0 / 3}, NULL);

@@ -36,11 +36,12 @@ static void take_up(struct habits solvers) { uselocale(solvers.locale), fesetenv
 /* A copy of the text up to the next `stop` outside quotes and brackets, without spaces round it. `*at` passes that. */
 static char *next_part(const char **at, char stop) {
     const char *start = *at + strspn(*at, " \t\n"), *end = start;
-    for (int depth = 0, quote = 0; *end && (depth || quote || *end != stop); end++)
-        if (quote == '"' && *end == '\\' && end[1]) end++;
-        else if (quote) quote = *end == quote ? 0 : quote;
-        else if (strchr("'\"", *end)) quote = *end;
-        else depth += !!strchr("[{", *end) - !!strchr("]}", *end);
+    char quote[4] = ""; /* which ends the present text */
+    for (int depth = 0; *end && (depth || *quote || *end != stop); end++)
+        if (*quote == '"' && *end == '\\' && end[1]) end++;
+        else if (*quote && !strncmp(end, quote, strlen(quote))) end += strlen(quote) - 1, memset(quote, 0, 3);
+        else if (!*quote && strchr("'\"", *end)) memset(quote, *end, end[1] == *end && end[2] == *end ? 3 : 1), end += strlen(quote) - 1;
+        else if (!*quote) depth += !!strchr("[{", *end) - !!strchr("]}", *end);
     *at = end + !!*end;
     while (end > start && strchr(" \t\n", end[-1])) end--;
     return kept(strndup(start, (size_t)(end - start)));
@@ -88,16 +89,28 @@ static void assign(struct value *it, double number) {
     it->text = kept(strdup(text)), it->is_in_python = false;
 }
 
+/* `gain.low = 0` adds to the table of `gain`. */
+static char *with_key(const char *table, const char *key, char *text) {
+    char *longer;
+    int length = table ? (int)strlen(table) - 1 : 1;
+    kept(asprintf(&longer, "%.*s%s%s = %s}", length, table ? table : "{", table ? ", " : "", key, text) < 0 ? NULL : longer);
+    return free(text), longer;
+}
+
 /* A value from the checkpoint comes before a default. */
 static void declare_values(const char *owner, const char *params, size_t count, const double *defaults) {
-    for (size_t number = 0; owner && params && params[strspn(params, " \t\n")]; number++) {
-        char *name = unwrapped(next_part(&params, '='), "'\"");
+    for (size_t number = 0; owner && params && params[strspn(params, " \t\n")];) {
+        char *key = next_part(&params, '='), *text = next_part(&params, ',');
+        const char *inner = key;
+        char *name = unwrapped(next_part(&inner, '.'), "'\"");
         struct value *it = value_named(owner, name, true);
-        free(name), free(it->declaration);
-        it->declaration = next_part(&params, ','), it->is_declared = true;
-        if (!it->text && defaults && number < count) assign(it, defaults[number]);
-        if (!it->text) it->text = default_in(it->declaration);
+        if (*inner) text = with_key(it->is_declared ? it->declaration : NULL, inner, text);
+        if (!it->is_declared && number++ < count && defaults && !it->text) assign(it, defaults[number - 1]);
+        free(key), free(name), free(it->declaration);
+        it->declaration = text, it->is_declared = true;
     }
+    for (struct value *it = own_values; it; it = it->next)
+        if (!it->text) it->text = default_in(it->declaration);
 }
 
 /* With no `owner`, all of them. */
