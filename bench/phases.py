@@ -73,7 +73,9 @@ def load_named(name: str, base: Load) -> Load:
     if kind not in LOADS or (rate and not rate.isdecimal()):
         raise ValueError(f"{name!r} is not a load; write NAME or NAME:RATE, with a name from {', '.join(LOADS)}")
     changes = LOADS[kind]
-    if rate:
+    if rate and kind == "writes":
+        changes = changes | {"command_rate": float(rate)}
+    elif rate:
         changes = {"clients": min(max(int(rate) // 10, 40), 400)} | changes | {"rate": float(rate)}
     return msgspec.structs.replace(base, **changes)
 
