@@ -8,13 +8,13 @@ A number comes as `value`, and an array as `values`.
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer import _native
+from livesteer.commands import swept
 from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, may_share_memory, overlapping
 from livesteer.commands.outlines import Crossed, Outline, touched
 from livesteer.commands.polygons import InPolygon
@@ -31,7 +31,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.model.staggering import stagger_of
 
 ONE_CONDITION = "where must give one number for each point, and it reads a field with several components"
-_READ, _ACTIONS = 0, {SET: 1, ADD: 2}  # what `_native.sweep` does
+_ACTIONS = {SET: swept.SET, ADD: swept.ADD}
 _SWEPT = {name: np.dtype(name) for name in ("float32", "float64")}
 Ghosts = tuple[np.ndarray, np.ndarray]  # some ghost rows, and whether the region holds each one's owner
 
@@ -43,7 +43,9 @@ class Staged(NamedTuple):
     shortfall: Shortfall | None
     commit: Callable[[], object]
     rows: np.ndarray | None = None  # that it writes to
-    blocks: Callable[[], list[PatchCells] | None] = lambda: None  # finds its cells, unless it writes whole rows
+    blocks: Callable[[], Sequence[PatchCells | swept.Swept] | None] = lambda: (
+        None
+    )  # finds its cells, unless it writes whole rows
 
     @property
     def writes(self) -> bool:
@@ -142,16 +144,16 @@ def _stage_number(write: Write, value: float, region: Region) -> Staged:
             return UNTOUCHED
         rows = layout.row.take(np.frombuffer(inside, np.int64)[::CUT_WORDS])
         target.announce(field, rows)
-        cells = rows, inside, spec.ghosts_of(field)
+        box = swept.Swept(rows, inside, spec.ghosts_of(field), dtype)
         if write.how == SET or (
             not (_sums_first(write) and may_share_memory(target.array(field), rows))
-            and adds_plainly(write.declared, dtype, *_native.sweep(target.array(field), *cells, _READ, 0), value)
+            and adds_plainly(write.declared, dtype, *box.sweep(target.array(field), swept.READ), value)
         ):
 
             def commit() -> None:
-                _native.sweep(target.edit(field, rows, announced=True), *cells, _ACTIONS[write.how], value)
+                box.sweep(target.edit(field, rows, announced=True), _ACTIONS[write.how], value)
 
-            return Staged(len(rows), None, commit, rows, lambda: _find(write, region))
+            return Staged(len(rows), None, commit, rows, lambda: [box])
     found = _find(write, region, touched if isinstance(region, Line) else blocks)
     return _stage_cells(write, found, lambda block: value, announced=dtype is not None)
 

@@ -11,7 +11,7 @@ that they wrote must be as they left them.
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterator, Sequence
 from contextlib import suppress
 from copy import copy
 from typing import Any, NamedTuple
@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livesteer.commands.cells import PatchCells
+from livesteer.commands.swept import Swept
 from livesteer.model.errors import UsageError
 from livesteer.model.remote import Remote
 from livesteer.rank.bindings.binding import digest_of
@@ -53,7 +54,7 @@ class _Field(NamedTuple):
 class _Write(NamedTuple):
     field: _Field
     rows: np.ndarray
-    before: list[tuple[PatchCells | _Rows, np.ndarray]]
+    before: list[tuple[PatchCells | Swept | _Rows, np.ndarray]]
 
 
 class Originals:
@@ -83,7 +84,9 @@ class Originals:
         if _Field(owner, field, id(owner.table)) not in self._whole:
             self.keep_cells(owner, field, values, None if rows is None else _row_numbers(values, rows), None)
 
-    def keep_cells(self, owner: Fielded, name: str, values: Any, rows: Any, blocks: list[PatchCells] | None) -> None:
+    def keep_cells(
+        self, owner: Fielded, name: str, values: Any, rows: Any, blocks: Sequence[PatchCells | Swept] | None
+    ) -> None:
         """Only the `blocks` of these rows, if there are any. With no rows, it is the whole field."""
         if (field := _Field(owner, name, id(owner.table))) not in self._whole:
             self._tables[field] = owner.table
@@ -151,7 +154,7 @@ class Originals:
         """However often a field is written, what is kept stays within a few times its size."""
         field = write.field
         self._writes.append(write)
-        if values is None:
+        if values is None or len(self._writes) == 1:  # The size of a list takes a pass over its patches.
             return
         room = self._room[field] if field in self._room else _size(values)
         self._room[field] = room - sum([cells.nbytes for _, cells in write.before])
