@@ -103,10 +103,12 @@ class Client:
             print(f"the load for faults began at {time.time():.1f}", flush=True)
             self.reports.begin_faults()
 
-        seconds = step.seconds or FAULT_LEAD_S + FAULT_GAP_S * len(self.script.faults()) + 3
+        seconds = step.seconds or FAULT_LEAD_S + FAULT_GAP_S * len({it.at_s for it in self.script.faults()}) + 3
         phase = driver.steady(step.load, seconds, begin)
         caused = [(self.follower.cut(at), what) for at, what in self.reports.faults() if at > phase.span[0]]
-        cut_off = {str(it): self.script.ranks_on(it.host) for it in self.script.faults() if it.role == "agent"}
+        cut_off: dict[str, list[int]] = {}
+        for fault in [it for it in self.script.faults() if it.role == "agent"]:
+            cut_off.setdefault(str(fault), []).extend(self.script.ranks_on(fault.host))
         record, steps = without_bare_turns(phase.record, self.reports.steps(), self.follower)
         phase.row["episodes"] = episodes(record, steps, caused, FAULT_LEAD_S - 1, cut_off)
         return phase

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -21,7 +21,7 @@ UNEXPLAINED = "no fault of the script's"
 
 
 def episodes(
-    record: Record, steps: Steps, caused: list[tuple[float, str]], calm_s: float, cut_off: Mapping[str, range]
+    record: Record, steps: Steps, caused: list[tuple[float, str]], calm_s: float, cut_off: Mapping[str, Sequence[int]]
 ) -> list[dict[str, Any]]:
     """A row for each fault, and for each other spell of slow or failed queries. The first `calm_s` had no fault.
 
@@ -75,7 +75,7 @@ def episodes(
     return rows
 
 
-def _held_by(record: Record, ranks: range, at: float) -> np.ndarray:
+def _held_by(record: Record, ranks: Sequence[int], at: float) -> np.ndarray:
     """The boxes that layouts from about that time gave to those ranks. Others are unknown, and so excuse no query."""
     layouts = [it.answer for it in record.answered if isinstance(it.answer, Patches) and abs(it.done - at) < EPISODE_S]
     keys = [np.frombuffer(it.keys, np.uint64)[np.isin(np.frombuffer(it.ranks, np.uint16), ranks)] for it in layouts]

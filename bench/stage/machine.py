@@ -110,7 +110,7 @@ class Machine:
         self._find_families()
         number = signal.SIGCONT if undo else signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP
         self._signal(number, *(("agent", "ranks") if fault.role == "node" else (fault.role,)))
-        self._caused += [(time.time(), str(fault))] * (not undo)
+        self._caused += [(time.time(), str(fault))] * (not undo and not (fault.cell and fault.role == "agent"))
         self._families_at = time.monotonic() - FAMILY_EVERY_S + 2 * REPORT_EVERY_S
 
     def _signal(self, number: int, *roles: str) -> None:

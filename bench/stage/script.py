@@ -25,7 +25,7 @@ VARIANTS: dict[str, dict[str, Any]] = {
 # Each member of the log has its turn, so one of those turns is the leader's.
 USUAL_FAULTS = (
     "kill:gateway:0 freeze:gateway:1 kill:station:0 freeze:station:-1 kill:agent:-1 freeze:agent:1 "
-    "kill:log:0 kill:log:1 kill:log:2 freeze:log:0 freeze:log:1 freeze:log:2 freeze:node:-1"
+    "kill:cell:0 freeze:cell:-1 kill:log:0 kill:log:1 kill:log:2 freeze:log:0 freeze:log:1 freeze:log:2 freeze:node:-1"
 )
 
 
@@ -78,9 +78,10 @@ class Fault:
     role: str
     host: str
     at_s: float
+    cell: str = ""  # The whole cell of the station on this host is hit at once: that station, and its nodes' agents.
 
     def __str__(self) -> str:
-        return f"{self.action} {self.role} on {self.host}"
+        return f"{self.action} the cell of {self.cell}" if self.cell else f"{self.action} {self.role} on {self.host}"
 
 
 @dataclass(frozen=True)
@@ -157,12 +158,19 @@ class Script:
         """Those that name a process which this run doesn't have are left out."""
         faults: list[Fault] = []
         for word in self.fault_list.split():
-            match = re.fullmatch(r"(kill|freeze):(gateway|station|agent|log|node):(-?\d+)", word)
+            match = re.fullmatch(r"(kill|freeze):(gateway|station|agent|log|node|cell):(-?\d+)", word)
             if not match or match[0].startswith("kill:node"):
                 raise ValueError(f"{word!r} is not a fault; write one like kill:gateway:0 or freeze:node:-1")
-            hosts, index = self.role_hosts()["agent" if match[2] == "node" else match[2]], int(match[3])
-            if match[2] == "station":  # A standby carries nothing, so hurting it would test nothing.
+            role, index = {"node": "agent", "cell": "station"}.get(match[2], match[2]), int(match[3])
+            hosts, at_s = self.role_hosts()[role], faults[-1].at_s + FAULT_GAP_S if faults else FAULT_LEAD_S
+            if role == "station":  # A standby carries nothing, so hurting it would test nothing.
                 hosts = hosts[: len(self.cluster.stations)]
-            if -len(hosts) <= index < len(hosts):
-                faults.append(Fault(match[1], match[2], hosts[index], FAULT_LEAD_S + FAULT_GAP_S * len(faults)))
+            if not -len(hosts) <= index < len(hosts):
+                continue
+            if match[2] == "cell":
+                nodes = [it for it in self.cluster.nodes if self.cluster.home_station(it) == index % len(hosts)]
+                faults += [Fault(match[1], "agent", it, at_s, hosts[index]) for it in nodes]
+                faults.append(Fault(match[1], role, hosts[index], at_s, hosts[index]))
+            else:
+                faults.append(Fault(match[1], match[2], hosts[index], at_s))
         return faults

@@ -4,6 +4,7 @@ import json
 import secrets
 import subprocess
 import sys
+from dataclasses import replace
 from contextlib import ExitStack
 
 import pytest
@@ -63,3 +64,10 @@ def test_a_lone_stations_standby_is_started_and_left_unhurt(tmp_path):
     script = Script(load_cluster(tmp_path), ["a", "b", "s", "g1", "g2", "g3"], 2, 9000, [], "freeze:station:-1")
     assert script.role_hosts()["station"] == ["s", "g3"] and not script.bare_roles("g3")
     assert [it.host for it in script.faults()] == ["s"]
+    cell = replace(script, fault_list="kill:cell:0 kill:agent:0").faults()
+    assert [(it.role, it.host, it.at_s) for it in cell] == [
+        ("agent", "a", 6),
+        ("agent", "b", 6),
+        ("station", "s", 6),
+        ("agent", "a", 12),
+    ]
