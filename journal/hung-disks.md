@@ -10,7 +10,7 @@ Moving that line to a thread cures the script, but reading the code found more o
 | Listing, touching and removing large arrays; the probe of a lone gateway's successor; the console's files | On threads |
 | Whether the store of records exists, at each listing | Asked once, at the start |
 | Checking and reading an array while a command is checked, which can't await | On a thread. The loop waits 0.25 s at most, and not again until that call has returned. The client gets `Unavailable`, and sends again |
-| **Every line that a role logs**, since its output is often a file in the run's folder | On a thread, with a bounded queue. A role that is killed may lose its last line |
+| **Every line that a role logs**, since its output is often a file in the run's folder | On a thread, with a backlog. A role that is killed may lose its last line |
 
 The test attaches strace to each role's main thread, uses the features, and fails on any call that names the run's folder or the role's output.
 Python's audit hooks would have needed no tool, but they see neither `stat` nor what NumPy and SQLite do in C.

@@ -4,8 +4,8 @@ import json
 import secrets
 import subprocess
 import sys
-from dataclasses import replace
 from contextlib import ExitStack
+from dataclasses import replace
 
 import pytest
 

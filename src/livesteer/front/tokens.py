@@ -28,7 +28,7 @@ import msgspec
 
 from livesteer.front.births import Birth, birth_of, is_same
 from livesteer.log.disk import sync_folder
-from livesteer.log.impatient import Impatient
+from livesteer.log.thread import DiskThread
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.wire import public
 
@@ -211,13 +211,13 @@ class Keyring:
         self._applied = self._found  # as `permits` was last made from
         self._stamp: object = None  # of the folder
         self._stamped_at = self._listed_at = 0.0  # when that was first seen, and when the folder was last listed
-        self._disk = Impatient("tokens", DISK_WAIT_S)
+        self._disk = DiskThread()
 
     def refresh(self, wait_s: float = SWEEP_WAIT_S, if_changed: bool = False) -> bool:
         """False if the folder hasn't been read in time. Being out of descriptors, say, revokes nobody."""
         is_fresh = False
         with suppress(OSError):
-            self._disk.call(partial(self._look, if_changed), wait_s)
+            self._disk.call(partial(self._look, if_changed), DISK_WAIT_S, wait_s)
             is_fresh = True
         logged = self.logged()
         if self._found is not self._applied or len(logged) != len(self._logged):
@@ -257,7 +257,8 @@ class Keyring:
         if permit.digest in self.logged():
             return True
         with suppress(OSError):
-            return permit.digest in self.banned or self._disk.call(partial(_is_revoked, self._home / permit.digest))
+            look = partial(_is_revoked, self._home / permit.digest)
+            return permit.digest in self.banned or self._disk.call(look, DISK_WAIT_S)
         return permit.digest not in self.permits
 
     def _look(self, if_changed: bool) -> None:

@@ -18,6 +18,7 @@ import socket
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -30,7 +31,7 @@ import numpy as np
 from livesteer import commands
 from livesteer.log import CommandLog
 from livesteer.log.disk import sync_folder
-from livesteer.log.impatient import Impatient
+from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable, UsageError
@@ -45,7 +46,6 @@ VERDICT_S, REFUSAL_S, VERDICTS_MAX = 300.0, 10.0, 1024
 _PEER_S = 3.0
 _FOLLOW_S, _HEAL_TICKS = 0.5, 10
 _GLANCE_S = 0.25  # The event loop waits so long for a look at a file, and not again until that has returned.
-_NO_ANSWER = "this gateway's data folder does not answer"
 logger = logging.getLogger(__name__)
 
 
@@ -64,7 +64,7 @@ class BlobStore:
         self._quota = _quota_bytes()
         self._loop = asyncio.get_running_loop()
         self._threads = ThreadPoolExecutor(16, "blobs")
-        self._disk = Impatient("blobs", _GLANCE_S)
+        self._disk = DiskThread()
         self._senders = {peer: ThreadPoolExecutor(8, "copies") for peer in self._peers}  # a hung one stops no other
         self._lock, self._reserved = threading.Lock(), 0
         self._lacked = 0  # the size of the last array, if the disk had no room for it
@@ -102,7 +102,7 @@ class BlobStore:
         """An array of a few megabytes. It raises as `vouch` does."""
         self._require(blob)
         try:
-            return self._disk.call(partial(np.fromfile, self._folder / blob.digest, blob.dtype)).reshape(blob.shape)
+            return self._glance(partial(np.fromfile, self._folder / blob.digest, blob.dtype)).reshape(blob.shape)
         except OSError as error:
             raise Unavailable(f"this gateway can't read its copy of {blob.param}") from error
 
@@ -126,9 +126,7 @@ class BlobStore:
             raise Unavailable(f"{blob.param} is still being stored on the gateways")
         summary = verdict.result()
         try:
-            stored = self._disk.call((self._folder / blob.digest).stat).st_size
-        except TimeoutError:
-            raise Unavailable(_NO_ANSWER) from None
+            stored = self._glance((self._folder / blob.digest).stat).st_size
         except OSError as error:
             del self._verdicts[blob.digest, blob.dtype]
             raise Unavailable(f"this gateway has lost its copy of {blob.param}") from error
@@ -186,10 +184,13 @@ class BlobStore:
     def has(self, blob: Blob) -> bool:
         """For the event loop."""
         blobs.size_of(blob)
+        return self._glance((self._folder / blob.digest).exists)
+
+    def _glance(self, look: Callable[[], Any]) -> Any:
         try:
-            return self._disk.call((self._folder / blob.digest).exists)
+            return self._disk.call(look, _GLANCE_S)
         except TimeoutError:
-            raise Unavailable(_NO_ANSWER) from None
+            raise Unavailable("this gateway's data folder does not answer") from None
 
     def send(self, blob: Blob, offset: int, stream: socket.socket) -> None:
         """Blocks. A copy that has gone bad is removed once it has been read, so that the next try gets a sound one."""

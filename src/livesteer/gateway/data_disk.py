@@ -8,8 +8,8 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from livesteer.log.impatient import Worker
 from livesteer.log.store import HUNG_S
+from livesteer.log.thread import DiskThread
 from livesteer.wire.tasks import keep_running
 
 _PROBE_S = 1.0
@@ -20,7 +20,7 @@ class DataDisk:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self._worker = Worker("data disk")
+        self._thread = DiskThread()
         self._clock = asyncio.get_running_loop().time
         self._asked_at: float | None = None  # It is set while a probe has not returned.
         self._task = keep_running("probing the data folder", self._probe)
@@ -39,5 +39,5 @@ class DataDisk:
             await asyncio.sleep(_PROBE_S)
             self._asked_at = self._clock()
             with suppress(OSError):  # Whoever uses the folder reports that.
-                await asyncio.wrap_future(self._worker.submit(partial(os.statvfs, self._folder)))
+                await self._thread.run(partial(os.statvfs, self._folder))
             self._asked_at = None

@@ -19,6 +19,7 @@ from contextlib import AsyncExitStack, suppress
 from functools import partial
 from importlib import import_module
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import uvloop
@@ -27,9 +28,9 @@ from msgspec.structs import replace
 
 from livesteer.launch import process_list, system, topology
 from livesteer.launch.folder import private_folder, run_folder
+from livesteer.launch.output import Outlet
 from livesteer.log.disk import try_lock
 from livesteer.log.fence import SUPERSEDED
-from livesteer.log.impatient import Worker
 from livesteer.model.cluster import Cluster, load_cluster, split_address
 from livesteer.model.errors import UsageError
 from livesteer.model.kinds import TRAITS
@@ -84,23 +85,11 @@ class Role(Struct, frozen=True):
 InUse = Callable[[], Awaitable[bool]]  # whether the simulation still needs a role
 
 
-class _Output:
-    """A role's standard error, written on a thread. It may be a file on a disk that hangs, or a pipe that is full."""
-
-    def __init__(self) -> None:
-        self._worker = Worker("output")
-
-    def write(self, text: str) -> None:
-        self._worker.submit(partial(os.write, 2, text.encode(errors="backslashreplace")))
-
-    def drain(self) -> None:
-        with suppress(TimeoutError):
-            self._worker.submit(bool).result(LAST_WORDS_S)
-
-
-def log_as(name: str, output: _Output | None = None) -> None:
+def log_as(name: str, output: Outlet | None = None) -> None:
+    """An event loop must write through an `output`, since standard error may be a file on a disk that hangs."""
+    stream: Any = output and SimpleNamespace(write=lambda text: output.write(text.encode(errors="backslashreplace")))
     layout = f"%(asctime)s.%(msecs)03d {name} %(levelname)s %(message)s"
-    logging.basicConfig(format=layout, datefmt="%Y-%m-%d %H:%M:%S", stream=output, force=True)
+    logging.basicConfig(format=layout, datefmt="%Y-%m-%d %H:%M:%S", stream=stream, force=True)
     level = os.environ.get("LIVESTEER_LOG_LEVEL", "INFO").upper()
     if level not in logging.getLevelNamesMapping():
         raise UsageError(f"LIVESTEER_LOG_LEVEL is {level!r}; use DEBUG, INFO, WARNING or ERROR")
@@ -134,7 +123,7 @@ def hold_port(role: Role) -> None:
 def run(role: Role, keep_beating: Callable[[], None] = lambda: None) -> None:
     """Call `preload` first."""
     os.umask(0o077)
-    log_as(role.name, output := _Output())
+    log_as(role.name, output := Outlet(2))
     cluster = load_cluster(role.cluster_folder or role.folder)
     _check_slot(role, cluster)
     if role.kind != "log" and not role.crowded:
@@ -143,7 +132,7 @@ def run(role: Role, keep_beating: Callable[[], None] = lambda: None) -> None:
         uvloop.run(_until_signalled(role, cluster, keep_beating))
         logger.info("ended")
     finally:
-        output.drain()
+        output.flush(LAST_WORDS_S)
 
 
 def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

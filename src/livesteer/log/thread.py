@@ -32,6 +32,11 @@ class _Job:
         self.waiter: asyncio.Future[None] | None = None
         self.done.acquire()
 
+    def wait(self, timeout_s: float) -> None:
+        if not self.done.acquire(timeout=max(timeout_s, 0.0)):
+            raise TimeoutError
+        self.done.release()
+
 
 class DiskThread:
     """Jobs run in order, and each runs even if its caller is cancelled."""
@@ -39,6 +44,7 @@ class DiskThread:
     def __init__(self) -> None:
         self._jobs: SimpleQueue[_Job | None] = SimpleQueue()
         self._paid_at = 0.0  # when the share will have paid for all the waits so far
+        self._called: tuple[_Job, float] | None = None  # The latest job of `call`, and when it was due.
         self.end = weakref.finalize(self, self._jobs.put, None)  # after the jobs so far
         threading.Thread(target=_work, args=(self._jobs,), name="log", daemon=True).start()
 
@@ -51,6 +57,21 @@ class DiskThread:
             job.waiter = asyncio.get_running_loop().create_future()
             if job.done.locked():  # or the thread may have looked for a waiter already
                 await job.waiter
+        if job.error:
+            raise job.error
+        return job.result
+
+    def call(self, work: Callable[[], T], due_s: float, wait_s: float | None = None) -> T:
+        """For code that can't await. It raises TimeoutError after `wait_s`, which is `due_s` by default.
+
+        Once a job is overdue, all further calls raise that at once, until the job has returned.
+        """
+        wait_s = due_s if wait_s is None else wait_s
+        if self._called:
+            self._called[0].wait(min(wait_s, self._called[1] - monotonic()))
+        self._jobs.put(job := _Job(work))
+        self._called = job, monotonic() + due_s
+        job.wait(wait_s)
         if job.error:
             raise job.error
         return job.result
