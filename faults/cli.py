@@ -68,6 +68,7 @@ def _report(results: list[Result]) -> None:
 )
 @click.option("--peak", is_flag=True, help="Peak load, from 200 clients. Use one cluster.")
 @click.option("--shared-cores", is_flag=True, help="Charge agents' time in full, so that faults meet refusals.")
+@click.option("--one-call", is_flag=True, help="Have Abacus end each step with end_step.")
 @click.option("--lane", type=click.Choice(LANES), help="Where queries are answered. Default: by each trial's seed.")
 @click.option("--memory", type=click.Choice(MEMORIES), help="What the solver computes in. Default: by the seed.")
 @click.option("--stations/--no-stations", default=None, help="Below a lone gateway. Default: by the seed.")
@@ -80,6 +81,7 @@ def main(
     rate: float | None,
     peak: bool,
     shared_cores: bool,
+    one_call: bool,
     lane: str | None,
     memory: str | None,
     stations: bool | None,
@@ -111,6 +113,7 @@ def main(
             "shared_cores": shared_cores,
             "budget": budget or (1.0 if lifted else Setting.budget),
             "agree": seed % 4 > 0,
+            "one_call": one_call,
             "stations": gateways > 1 or (seed // 2 % 2 == 0 if stations is None else stations),
         }
         setting, place = Setting(crowd, gateways, **ways | options | SETTINGS.get(name, {})), free.get()

@@ -58,6 +58,7 @@ class Setting:
     lane: str = "chosen"  # by the run itself; or "boundary", or "both" in turn
     memory: str = "lent"  # or "own" or "in-place": what the solver computes in
     agree: bool = True  # whether Abacus has a reduction for the ballot to ride in
+    one_call: bool = False  # whether it ends each step with `end_step`, which then has that reduction
     stride: int = 1  # Abacus has a boundary only at every so many steps
     names_last: bool = True  # If not, Abacus never passes `last`, and `close()` applies the last commands.
 

@@ -34,6 +34,7 @@ class Abacus:
         self._comm, self._steering, self._memory = comm, steering, memory
         self._objects: dict[str, Any] = {}
         self._bound: dict[str, np.ndarray] = {}  # the numbers of the cells that are in the arrays
+        self._bound_at = -1  # the step that they are of
         self._arrays: dict[tuple[str, str], np.ndarray] = {}
         self._dial = steering.parameters("dial", value=livesteer.Param(0.0))
         for name in NAMES:
@@ -65,7 +66,24 @@ class Abacus:
             load[shapes.owners(name, self.step, self._comm.size) != self._comm.rank] = 0
             self._comm.Allreduce(MPI.IN_PLACE, load)
 
+    def end_step(self, stops: bool, last: bool) -> bool:
+        """In one call. True if any rank `stops`. It raises if the minima are not those of the state that was shown."""
+
+        def propose() -> np.ndarray:
+            values = np.full(self._comm.size + 1, np.inf)
+            own = self.loads["plate"][shapes.owners("plate", self.step, self._comm.size) == self._comm.rank]
+            values[self._comm.rank] = (self._arrays["plate", "load"] if self._bound_at == self.step else own).sum()
+            values[-1] = -stops
+            return values
+
+        least, _ = self._steering.end_step(self.step, self.step * shapes.STEP_TIME, propose, last=last and stops)
+        self._comm.Allreduce(MPI.IN_PLACE, right := propose(), MPI.MIN)
+        if not np.array_equal(least, right):
+            raise AssertionError(f"step {self.step} has ended with {least}, and its state gives {right}")
+        return bool(least[-1])
+
     def bind(self) -> None:
+        self._bound_at = self.step
         rank, size = self._comm.rank, self._comm.size
         for name, target in self._objects.items():
             owner = shapes.owners(name, self.step, size)
@@ -83,7 +101,7 @@ class Abacus:
             self._bound[name] = numbers
 
     def read_back(self) -> None:
-        for name, target in self._objects.items():
+        for name, target in self._objects.items() if self._bound_at == self.step else ():
             self.loads[name][self._bound[name]] = target["load"]
 
     def summary(self) -> dict[str, Any]:
@@ -143,11 +161,21 @@ def _save(abacus: Abacus, steering: livesteer.Steering, path: Path) -> None:
 @click.argument("folder", type=click.Path(path_type=Path))
 @click.option("--memory", type=click.Choice(["own", "in-place", "lent"]), default="own")
 @click.option("--agree/--no-agree", default=True, help="Whether the ballot rides in a reduction of the solver's.")
+@click.option("--one-call", is_flag=True, help="End each step with `end_step`, in place of the three calls.")
 @click.option("--step-s", default=STEP_S)
 @click.option("--stride", default=1, help="The steps from one boundary to the next.")
 @click.option("--last/--no-last", default=True, help="Whether `apply` is told of the last step.")
 @click.option("--skip", type=int, multiple=True)
-def main(folder: Path, memory: str, agree: bool, step_s: float, stride: int, last: bool, skip: tuple[int, ...]) -> None:
+def main(
+    folder: Path,
+    memory: str,
+    agree: bool,
+    one_call: bool,
+    step_s: float,
+    stride: int,
+    last: bool,
+    skip: tuple[int, ...],
+) -> None:
     comm, stops, checkpoint = MPI.COMM_WORLD, [], folder / "checkpoint"
     signal.signal(signal.SIGTERM, lambda *_: stops.append(True))
     step, loads, state = 0, {name: np.zeros(len(shapes.cells(name, 0).x)) for name in NAMES}, None
@@ -157,21 +185,26 @@ def main(folder: Path, memory: str, agree: bool, step_s: float, stride: int, las
     abacus, random, going = Abacus(comm, steering, memory, step, loads), Random(comm.rank), True
     trace = (folder / f"trace-{steering.attempt}-{comm.rank}").open("w", buffering=1)
     steps = (folder / "steps").open("a", buffering=1)
+    if one_call:
+        steering.on_access(abacus.bind)
     while going:
         for _ in range(stride):
             abacus.advance(step_s / stride, random.uniform(0, step_s / stride))
         step = abacus.step
-        if agree:
-            going = bool(steering.agree(not stops))
-        elif step % shapes.MOVE_STEPS == 0:
-            going = comm.allreduce(not stops, MPI.MIN)
-        if looking := not going or steering.looking:
-            abacus.bind()
-        steering.apply(step, step * shapes.STEP_TIME, last=last and not going)
-        print(step, steering.index, file=trace)
-        steering.publish(step, step * shapes.STEP_TIME)
-        if looking:
-            abacus.read_back()
+        if one_call:
+            going = not abacus.end_step(bool(stops), last)
+            print(step, steering.index, file=trace)
+        else:
+            if agree:
+                going = bool(steering.agree(not stops))
+            elif step % shapes.MOVE_STEPS == 0:
+                going = comm.allreduce(not stops, MPI.MIN)
+            if not going or steering.looking:
+                abacus.bind()
+            steering.apply(step, step * shapes.STEP_TIME, last=last and not going)
+            print(step, steering.index, file=trace)
+            steering.publish(step, step * shapes.STEP_TIME)
+        abacus.read_back()
         if comm.rank == 0:
             print(step, time.time(), 0, 0, 0, file=steps)
         if step % CHECKPOINT_STEPS == 0 and going:

@@ -32,6 +32,7 @@ class AbacusStage(Stage):
         argv = [sys.executable, "-m", "mpi4py", "-m", "faults.abacus.simulation", self.folder]
         argv += ["--memory", self.setting.memory, "--agree" if self.setting.agree else "--no-agree"]
         argv += [f"--stride={self.setting.stride}", "--last" if self.setting.names_last else "--no-last"]
+        argv += ["--one-call"] * self.setting.one_call
         argv += [f"--step-s={self.setting.step_s}"] if self.setting.step_s else []
         path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
         env = {"PYTHONPATH": path, "MPIR_CVAR_ENABLE_HEAVY_YIELD": "1"}  # ranks that share a core must not spin

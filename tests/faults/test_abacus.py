@@ -50,6 +50,15 @@ def test_a_solver_with_no_reduction_is_paused_and_resumed(tmp_path):
     assert len(play(tmp_path, scenario, 2, lane="boundary", memory="own", agree=False).attempts) == 2
 
 
+def test_a_solver_that_ends_its_steps_in_one_call_meets_faults_pauses_and_a_resume(tmp_path):
+    def scenario(stage):
+        scenarios.storm(stage, faults=10)
+        scenarios.pauses(stage, rounds=1)
+        scenarios.resumes(stage, rounds=1)
+
+    assert len(play(tmp_path, scenario, 5, lane="both", one_call=True, step_s=0.06).attempts) == 2
+
+
 def test_a_solver_whose_steps_skip_resumes_from_before_and_after_closing(tmp_path):
     trial = play(tmp_path, partial(scenarios.closings, rounds=3), 3, stride=2)
     assert len(trial.attempts) == 4
