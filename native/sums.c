@@ -49,7 +49,7 @@ int sums_add_quick(Sums *it, double began) {
 int sums_cast(Sums *it, double now, double times[TIMES]) {
     double core, *table;
     if (read_clock(it, NAME("core"), &core) || !(table = table_at(it))) return -1;
-    double own_s = it->quick_s + it->cpu_s + it->blocked_s;
+    double own_s = it->quick_s + it->cpu_s + it->blocked_s, slower_s = (it->slowness - 1) * (own_s - it->blocked_s);
     own_row(it, table)[RANKS] += it->quick_s;
     it->upkeep_s += it->quick_s;
     it->quick_s = it->cpu_s = it->blocked_s = 0;
@@ -63,14 +63,15 @@ int sums_cast(Sums *it, double now, double times[TIMES]) {
     times[SINCE] = (now - it->cast_at) * it->first; /* one rank's times add up to the clock */
     times[BUSY] = it->busy_s = now - it->busy_from;
     table[LAST_BUSY] = it->busy_s;
-    double calls_s = own_s + it->felt * mates_s + elsewhere_s, taken_s = calls_s + it->felt * agent_s;
+    double felt = it->felt * it->slowness;
+    double calls_s = own_s + slower_s + felt * mates_s + elsewhere_s, taken_s = calls_s + felt * agent_s;
     times[UNSTEERED] = times[BUSY] - taken_s;
     times[IN_CALLS] = fmin(calls_s, fmax(it->usual_calls_s, calls_s - 2 * it->usual_slack_s));
     it->usual_calls_s += (calls_s - it->usual_calls_s) / USUAL_BALLOTS;
     times[TAKEN] = excess(taken_s, it->lead_s);
     it->lead_s = 0;
     table[LONGEST_CALLS] = fmax(table[LONGEST_CALLS], times[IN_CALLS]);
-    times[BUSY_AND_AGENT] = times[BUSY] + it->felt * agent_s;
+    times[BUSY_AND_AGENT] = times[BUSY] + felt * agent_s;
     times[BUSY_AND_CALLS] = times[BUSY] + table[LONGEST_CALLS];
     it->cast_at = now;
     return 0;
@@ -189,7 +190,8 @@ static PyMemberDef members[] = {
     OWN(first), OWN(felt), OWN(began_s), OWN(began_cpu_s), OWN(waited_s), OWN(spun_s), OWN(aside_until),
     OWN(period_s), OWN(upkeep_s), OWN(mates_s), OWN(agent_s), OWN(elsewhere_s), OWN(slack_s), OWN(commanded_s),
     OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
-    OPEN(busy_from), OPEN(lead_s), SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
+    OPEN(busy_from), OPEN(lead_s), OPEN(slowness),
+    SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
 };
 /* clang-format on */
 

@@ -11,7 +11,7 @@ typedef struct {
     PyObject ob_base;
     PyObject *clocks;        /* the names of budget/clock.py, which a simulator may replace */
     PyObject *table, *spent; /* memoryviews of doubles: budget/cores.py's, and this period's time by kind */
-    double first, felt;
+    double first, felt, slowness;
     double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
     double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
     double cast_at, left_at, busy_from, busy_s, lead_s;         /* of that ballot */

@@ -45,7 +45,7 @@ class Clocks:
 def measure(monkeypatch, ranks: list[Rank], in_step: bool = True) -> Spent:
     """Returns the milliseconds that each step is found to have lost, in the third period of ten steps."""
     own = [Clocks(rank.core) for rank in ranks]
-    running = own[0]
+    running, sharers = own[0], sum([(it.node, it.core) == (ranks[0].node, ranks[0].core) for it in ranks])
     for name in vars(running):
         monkeypatch.setattr(clock, name, lambda name=name: getattr(running, name))
     monkeypatch.setattr(clock, "held_s", lambda: running.now_s - running.queued_s)
@@ -64,6 +64,7 @@ def measure(monkeypatch, ranks: list[Rank], in_step: bool = True) -> Spent:
                 sensor.note_wait(rank.collective * MS, rank.collective * MS)
                 sensor.end(rank.kind)
                 running.now_s += rank.solver * MS
+                running.cpu_s += rank.solver * MS
                 sensor.table[cores.row_of(rank.core) + cores.AGENT] += rank.agent * MS
                 sensor.table[cores.QUERIES] += rank.agent * MS
             votes = []
@@ -75,7 +76,7 @@ def measure(monkeypatch, ranks: list[Rank], in_step: bool = True) -> Spent:
                 sensor.count(*np.max(votes, axis=0).tolist())
         votes = []
         for running, sensor in zip(own, sensors, strict=True):  # noqa: B007
-            votes.append(sensor.cast_period(Signals(), 1.0))
+            votes.append(sensor.cast_period(Signals(), sharers))
         readings = {sensor.count_period(np.min(votes, axis=0).tolist(), in_step) for sensor in sensors}
     (reading,) = readings
     return Spent._make([it / 10 / MS for it in reading.spent])
@@ -88,14 +89,14 @@ CASES = {
         [Rank(0, solver=25, cpu=1, queued=78) for _ in range(4)],
         Spent(answers=4),
     ),
-    "unrelated load on the core": ([Rank(0, cpu=1, queued=100)], Spent(answers=1)),
+    "unrelated load that halves the core": ([Rank(0, cpu=1, queued=101)], Spent(answers=2)),
     "an agent that takes the core": ([Rank(0, agent=2, queued=2)], Spent(agents=2)),
-    "an agent beside unrelated load": ([Rank(0, agent=2, queued=100)], Spent(agents=2)),
+    "an agent beside unrelated load": ([Rank(0, agent=2, queued=104)], Spent(agents=4)),
     "an agent that works while the solver sleeps": ([Rank(0, agent=20)], Spent()),
     "a wait for a slower rank": ([Rank(0, solver=50, cpu=1, collective=50), Rank(1, cpu=1)], Spent(answers=1)),
     "a meeting for commands": (
         [Rank(core, cpu=1, collective=2, kind=COMMANDS) for core in range(2)],
-        Spent(commands=3),
+        Spent(commands=1, meetings=2),
     ),
     "calls within a node's slack": ([Rank(0, solver=70, cpu=10), Rank(0, node=1)], Spent()),
     "calls beside a slower rank of the node": ([Rank(0, solver=70, cpu=10), Rank(1)], Spent(answers=10)),

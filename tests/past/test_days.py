@@ -9,16 +9,15 @@ from __future__ import annotations
 import os
 from dataclasses import replace
 from random import Random
-from unittest.mock import patch
 
 import pytest
 
-from livesteer.budget.monitors import MonitorsPace
 from tests.past import ponds
 from tests.past.ponds import DEPTH, POND, SHUT, branch, pour, reach, resume
 from tests.past.test_keeping import collect
 from tests.past.test_records import alarms, do, outage, read
 from tests.simulator import test_tracks as tracks
+from tests.simulator.shortage import keeping_only
 from tests.simulator.world import World
 
 
@@ -59,13 +58,9 @@ class Day:
         """Records are thinned for a while, and then some alarms or tracks may be stopped."""
         fitting = self.random.choice((1, 0.9, 0.3))
 
-        def settle(pace, *args):
-            pace.pace, pace.firm_fitting = 0.3, fitting if pace.pace == 1 else 1.0
-            return args[-1]
-
         self.has_been_short = True
         self._between_periods()
-        with patch.object(MonitorsPace, "settle", settle):
+        with keeping_only(fitting, pace=0.3):
             self.world.run(2)
             self._between_periods()
 

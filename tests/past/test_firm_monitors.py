@@ -1,10 +1,9 @@
-"""Alarms and tracks never leave a step out. All else yields first, and what still can't fit stops at a named step."""
+"""Alarms and tracks never leave a step out. Requests yield first, and then the newest monitor, at a named step."""
 
 from __future__ import annotations
 
 from contextlib import contextmanager
 from dataclasses import replace
-from random import Random
 
 import numpy as np
 import pytest
@@ -12,10 +11,7 @@ import pytest
 import livesteer
 from livesteer import Incomplete
 from livesteer.gateway.queries import Queries
-from livesteer.model.entries import ALARM, Command
-from livesteer.model.monitors import Monitor
 from livesteer.rank.boundary.presenter import Presenter
-from livesteer.rank.monitors.stopping import too_expensive
 from livesteer.views import batch
 from tests.past import ponds
 from tests.past.ponds import Depth, Pond
@@ -80,11 +76,11 @@ def problems(user):
     return str(user.call(lambda run: run.status()).problems)
 
 
-def test_records_and_floods_of_requests_yield_to_an_alarm_and_a_track_that_fit():
+def test_newer_records_and_floods_of_requests_yield_to_an_alarm_and_a_track_that_fit():
     with day(query_s=1e-3) as (world, user):
-        order(user, "record", "quay")
         order(user, "alarm", "high", above=1)
         user.call(lambda run: tracks.define(run, ["peak", "wet"]))
+        order(user, "record", "quay")
         world.expensive |= {"quay": 0.1, "high": 0.02, "sea": 0.02}
         team = Team(world, "team", 4)
         streams = Stream(team, probe, 30), Stream(team, lambda run, _: run["pond"].set(gate=1.0), 10)
@@ -103,11 +99,11 @@ def test_fresh_frames_yield_to_an_alarm():
         assert measure(world, 30).added < BUDGET and not alarms(user)[0].steps_missed
 
 
-def test_a_track_that_proves_too_expensive_is_whole_up_to_a_named_step_and_costs_no_other_order_one():
+def test_a_track_that_proves_too_expensive_is_whole_up_to_a_named_step_and_costs_no_older_monitor_one():
     with day() as (world, user):
-        user.call(lambda run: tracks.define(run, ["wet"]))
         order(user, "record", "quay")
         order(user, "alarm", "high", above=1)
+        user.call(lambda run: tracks.define(run, ["wet"]))
         world.expensive |= {"quay": 0.01, "high": 0.01, "sea": 0.2}
         world.run(8)
         assert measure(world, 5).added < BUDGET
@@ -146,8 +142,8 @@ def test_only_a_resume_from_before_a_stop_undoes_it(is_before):
         assert (alarm.stopped_step, alarm.steps_missed) == expected
 
 
-@pytest.mark.parametrize("expensive", ["first", "second"])
-def test_only_the_alarm_that_is_too_expensive_is_stopped_and_it_says_so(expensive):
+def test_an_alarm_that_is_too_expensive_is_stopped_and_says_so_and_older_monitors_go_on():
+    expensive = "second"
     with day() as (world, user):
         user.call(lambda run: tracks.define(run, ["peak"]))
         for name in ("first", "second"):
@@ -165,14 +161,14 @@ def test_only_the_alarm_that_is_too_expensive_is_stopped_and_it_says_so(expensiv
         assert "stopped" not in problems(user)
 
 
-@pytest.mark.parametrize("expensive", ["u", "v"])
-def test_of_two_tracks_that_are_sampled_together_only_the_one_with_an_expensive_field_is_stopped(expensive):
+@pytest.mark.parametrize(("expensive", "stopped"), [("u", ["peak u", "peak v"]), ("v", ["peak v"])])
+def test_of_two_tracks_that_are_sampled_together_the_older_does_not_pay_for_the_newer(expensive, stopped):
     with day() as (world, user):
         for field in "uv":
             do(user, "track", "flow", f"peak {field}", field, shape=(2, 2))
         world.expensive[expensive] = 0.3
         world.run(12)
-        assert [it.name for it in user.call(lambda run: run.orders()) if it.problem] == [f"peak {expensive}"]
+        assert [it.name for it in user.call(lambda run: run.orders()) if it.problem] == stopped
 
 
 def test_two_slow_trials_do_not_refuse_an_order_that_fits():
@@ -207,13 +203,39 @@ def test_a_rank_that_freezes_again_and_again_inside_an_alarms_view_costs_it_no_a
         assert user.call(lambda run: run["pond"].values()).value["inflow"] == 0
 
 
-def test_a_track_makes_way_for_a_later_alarm():
+def test_a_later_alarm_makes_way_for_a_track():
     with day() as (world, user):
         user.call(lambda run: tracks.define(run, ["peak"]))
         order(user, "alarm", "high", above=1)
         world.expensive |= {"high": 0.04, "sea": 0.04}
         world.run(20)
-        assert "the track 'peak'" in problems(user) and not alarms(user)[0].steps_missed
+        assert "the alarm 'high'" in problems(user)
+        tracks.check(tracks.read(user, "peak"))
+
+
+def test_an_old_gauge_loses_no_step_to_later_records_and_no_more_fit_until_those_are_forgotten():
+    with day() as (world, user):
+        for name in ["quay", *"abcdefgh"]:
+            order(user, "record", name)
+        world.expensive |= {"quay": 0.005} | dict.fromkeys("abcdefgh", 0.02)
+        world.run(10)
+        assert measure(world, 20).added < BUDGET
+        assert [name for name in ["quay", *"abcdefgh"] if not read(user, name).gaps] == ["quay", "a"]
+        with pytest.raises(livesteer.Overloaded, match="forget another"):
+            order(user, "alarm", "high", above=1)
+        for name in "bcdefgh":
+            do(user, "forget", name)
+        order(user, "alarm", "high", above=1)
+
+
+def test_an_old_record_that_turns_expensive_skips_no_step_until_a_newer_alarm_has_stopped():
+    with day() as (world, user):
+        order(user, "record", "quay")
+        order(user, "alarm", "high", above=1)
+        world.expensive["quay"] = 0.1
+        world.run(10)
+        assert measure(world, 20).added < BUDGET
+        assert read(user).gaps[0][0] >= alarms(user)[0].stopped_step
 
 
 @pytest.mark.parametrize("steps", range(76, 100, 4))
@@ -277,15 +299,6 @@ def test_a_record_by_time_is_stopped_if_the_ranks_cannot_afford_to_meet():
         assert max(tracks.overheads(world, user)) < BUDGET
         [stopped], [(first, last)] = user.call(lambda run: run.orders()), read(user).gaps[-1:]
         assert first <= stopped.stopped_step < last
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_those_that_go_on_fit_and_none_is_stopped_that_would_have(seed):
-    random = Random(seed)
-    costs, fitting = [random.expovariate(1) ** 3 for _ in range(random.randint(1, 9))], random.random()
-    orders = [Monitor(it, Command("", ALARM, {})) for it in range(len(costs))]
-    saved = [costs[it.index] for it in too_expensive(orders, costs, fitting)]
-    assert -1e-9 < fitting * sum(costs) - sum(costs) + sum(saved) < min(saved)
 
 
 def test_a_stopped_alarm_is_still_called_stopped_once_it_is_forgotten_and_its_file_marks_the_gap(tmp_path):

@@ -297,15 +297,18 @@ def test_an_alarm_whose_firing_is_skipped_goes_by_the_new_past(skips_its_cause):
 
 @pytest.mark.parametrize("firm", [False, True])
 def test_only_records_leave_steps_out_and_such_a_step_takes_no_turn_of_its_own(monkeypatch, firm):
-    paces = [1.0]
+    paces, firsts = [1.0], [0]
     monkeypatch.setattr(Diarist, "may_track", True)
     monkeypatch.setattr(MonitorsPace, "pace", property(lambda _: paces[-1], lambda *_: None), raising=False)
+    monkeypatch.setattr(MonitorsPace, "is_thinned", lambda _, it: it.kind == "record")
+    monkeypatch.setattr(MonitorsPace, "thinned_from", property(lambda _: firsts[-1], lambda *_: None), raising=False)
     with World(SHAPE) as world:
         user = start(world)
-        first = do(user, "record", "quay", *PROBE).step
         if firm:
             arm(user, 10**6)
             do(user, "track", "row", "peak", "level", shape=(200, 600))
+        first = (outcome := do(user, "record", "quay", *PROBE)).step
+        firsts.append(outcome.index)
         paces.append(1 / 16)
         world.run(3)
         for _ in range(20):

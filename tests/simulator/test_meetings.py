@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 
 import livesteer
-from livesteer.budget.meetings import GAP_S_MAX
+from livesteer.budget.batches import GAP_S_MAX
 from tests.simulator import cores
 from tests.simulator.test_budget import BUDGET, STATUS_ERROR
 from tests.simulator.test_monitors import done
@@ -109,7 +109,6 @@ class Digging(cores.Costly):
             self.process.compute(0.25 * (on == self.rank))
 
 
-@unmet("bug 1432: ranks that wait for each other in turn look as if one had been stopped")
 def test_a_group_whose_handlers_are_slow_on_different_ranks_is_not_taken_for_a_stop():
     with uneven(toy=Digging, sway=0.0) as world:
         group = [("site", "dig", {"on": it.rank}) for it in world.job.ranks]
@@ -167,7 +166,6 @@ def test_looks_that_take_long_are_spaced_as_far_as_the_budget_needs(fetch_s):
     assert queries.served > 0.4
 
 
-@unmet("bug 943: with `agree`, a stop inside a command's reduction looks like a slow network")
 def test_a_stop_in_a_meeting_of_ranks_that_keep_in_step_is_not_charged():
     with cores.CoreWorld(cores.Costs(), "", True, ranks_per_core=1) as world:
         world.boot()

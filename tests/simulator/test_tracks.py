@@ -16,12 +16,12 @@ import pytest
 
 import livesteer
 from livesteer import BadRequest, Incomplete, Overloaded
-from livesteer.budget.monitors import MonitorsPace
 from livesteer.gateway import track_store
 from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
 from livesteer.rank.monitors import tracks as rank_tracks
 from livesteer.tracks import sheet, windows
+from tests.simulator.shortage import keeping_only
 from tests.simulator.toy import Toy
 from tests.simulator.trial import Trial, random_shape
 from tests.simulator.world import Shape, World
@@ -252,15 +252,10 @@ class Tracking(Trial):
 
 
 @pytest.mark.parametrize("fitting", [None, 1.0, 0.7])
-def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, fitting):
+def test_every_whole_reply_is_exact_among_random_faults(request, fitting):
     """No step is excused but those after a named stop. `fitting` is the part of the tracks that a period keeps."""
-
-    def settle(pace, *args):
-        pace.firm_fitting = fitting
-        return args[-1]
-
     if fitting:
-        monkeypatch.setattr(MonitorsPace, "settle", settle)
+        request.addfinalizer(keeping_only(fitting).close)
     checked = resumed = lacking = exact = 0
     for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
         print("seed", seed)

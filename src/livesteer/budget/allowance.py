@@ -39,6 +39,8 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     expensive_meetings: bool = False
     # True while the ranks are slowing a backlog of acked commands, behind which any further one would have to wait.
     backlogged: bool = False
+    # Unless it is 0, the records from this index on are skipping steps, so no further monitor fits.
+    thinned_from: int = 0
 
     @property
     def share(self) -> float:

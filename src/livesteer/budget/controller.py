@@ -42,6 +42,7 @@ RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
 _SAVING_S = 8.0  # queries that have been under their aim may use the last tenth too, for about this long
+_RESERVE = 5.0  # times those savings may be put by for slow spells of the host, which no refusal would shorten
 _GRACE = 1.0  # times those savings may be owed before the rate is cut, so that shared boundaries are tried first
 _PAST_GRACE = 1.25  # However small their aim is, queries may owe so many times that, or no cut would ever come.
 _LEAP = 0.25  # of the budget: a kind of work that takes so much more than usual in one period may have had a hiccup
@@ -49,6 +50,11 @@ _LEAPS_S = 16.0  # A leap is remembered for about this long.
 _RESAVING = 0.15  # of its aim, with which a flood pays back the savings that it has spent
 _OWING_S = 6.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
+
+
+def recent_s(step_s: float) -> float:
+    """The time over which shares are means. An account's credit is usually the budget of so long."""
+    return max(RECENT_S, _RECENT_STEPS * step_s)
 
 
 def follow(rate: float, resting: float, load: float, elapsed_s: float, short: bool) -> float:
@@ -112,7 +118,7 @@ class Controller:
     def settle(self, reading: Reading, budget: float, step_s: float = 0.0) -> None:
         """End a period. `step_s` is the usual step time."""
         before, elapsed_s, signals = self.allowance, reading.elapsed_s, reading.signals
-        stretch = max(_RECENT_STEPS * step_s / RECENT_S, 1.0)
+        stretch = recent_s(step_s) / RECENT_S
         kept = RECENT_S / (RECENT_S + elapsed_s / stretch)
         self._shown_spent = _faded(self._shown_spent, kept, reading.spent)
         lasting = self._without_hiccups(reading, budget, stretch)
@@ -129,9 +135,9 @@ class Controller:
         commanded = min(recent.commands, commands_floor)
         least = max(LEFT_MIN * target, commanded + _BESIDE_COMMANDS_MIN * target)
         if recent.orders:
-            spared = self.orders.settle(now, recent, budget, target, elapsed_s, reading.steps, least) / least
+            spared = self.orders.settle(reading, now, recent, budget, target, least) / least
             commands_floor, commanded, least = spared * commands_floor, spared * commanded, spared * least
-        left = max(target - fixed, least)
+        left = max(target - fixed - recent.meetings, least)
         if acted := min(self._actions_s / (self._recent_s or 1.0) * (1 + sum(recent)), recent.commands):
             commanded = max(commanded, min(acted, left - _BESIDE_COMMANDS_MIN * target))
         background_floor = min(BACKGROUND_FLOOR * left, (left - commanded) / 2)
@@ -145,7 +151,9 @@ class Controller:
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
         usual_aim = quick_aim
-        quick_aim += self._balance(lasting.quick, quick_aim, own_s, budget, stretch, signals.flooded)
+        as_before_s = self._admitted_s * elapsed_s / (self._recent_s or 1.0)
+        is_steady = 0 < reading.admitted_s < _BURST_MAX * as_before_s and not signals.flooded
+        quick_aim += self._balance(lasting.quick, quick_aim, own_s, budget, stretch, signals.flooded, is_steady)
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
         bulk_aim = max(threads_aim - recent.views, _BULK_FLOOR * threads_aim)
@@ -209,7 +217,7 @@ class Controller:
             rate = min(before * (1 + max(self.savings, 0.0)), most)
         return max(rate, resting / _RANGE)
 
-    def _balance(self, spent_s: float, aim: float, own_s: float, budget: float, stretch: float, flooded: bool) -> float:
+    def _balance(self, spent_s: float, aim: float, own_s: float, budget: float, stretch: float, flooded: bool, is_steady: bool) -> float:
         """By how much queries may now pass their aim. They pay back what they have taken beyond it.
 
         Savings are there to spare a swell from refusals. So a flood pays those back too, once, and then has the same
@@ -220,9 +228,10 @@ class Controller:
             self._saved_s -= (part_s := min(_RESAVING * aim * own_s / stretch, self._spent_savings_s))
             self._spent_savings_s -= part_s
         elif self._saved_s >= most_s:
-            self._spent_savings_s = most_s
+            self._spent_savings_s = max(self._spent_savings_s * is_steady, self._saved_s)
         owing_s = max(_OWING_S * aim, _PAST_GRACE * _GRACE * most_s)
-        saved_s = max(self._saved_s + (aim * own_s - spent_s) / stretch, -owing_s)
-        self._saved_s = saved_s = min(saved_s, most_s)
+        reserve_s = _RESERVE * most_s if is_steady else most_s
+        saved_s = max(min(self._saved_s, reserve_s) + (aim * own_s - spent_s) / stretch, -owing_s)
+        self._saved_s, saved_s = min(saved_s, reserve_s), min(saved_s, most_s)
         self.savings = saved_s / most_s
-        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s / stretch), -aim / 2)
+        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S / 2 + 3 * own_s / stretch), -aim / 2)

@@ -6,8 +6,8 @@ and one that is lost does no harm.
 
 from __future__ import annotations
 
-# The words of a core's row: the ranks' time in the library, and the agent's.
-RANKS, AGENT = range(2)
+# The words of a core's row: the ranks' time in the library, the agent's, and all of the ranks', with their solver's.
+RANKS, AGENT, SOLVERS = range(3)
 # The first row is the node's. It has the agent's time that slows the ranks although it is on none of their cores, and
 # all of the agent's time once more, by what it was for: quick queries, slow views, transfers, and reports and staging.
 ELSEWHERE, QUERIES, VIEWS, TRANSFERS, REPORTS = range(5)

@@ -1,28 +1,34 @@
 """How much of the budget tracks, records and alarms may take. Nobody waits for them, so they can't be queued.
 
-A gateway admits them by what they are expected to cost. The ranks then measure the truth, and things yield in turn:
+A gateway admits them by what they are expected to cost, and the ranks then measure the truth. If they stop fitting,
+requests yield down to their floor, and fresh frames are given up. After that the newest monitor yields first:
 
-1. Requests yield down to their floor, and fresh frames are given up.
-2. Records leave steps out.
-3. The requests' floor shrinks, for the sake of alarms and tracks.
-4. Alarms and tracks are *firm*: they never leave a step out. If they still don't fit, some are stopped for good.
+- A record *skips* steps. All that do so skip the same steps, and they are newer than every monitor that is whole.
+- An alarm or a track can't skip a step, so it *stops* for good. That is final, so the requests' floor shrinks first,
+  and it takes an overrun of several seconds.
 
-Whatever clients do, firm monitors keep the half of the budget that they were admitted to. Only the solver's own upkeep
-can take that from them. journal/firm-orders.md has the reasons.
+Whatever clients do, monitors keep the half of the budget that they were admitted to. Only the solver's own upkeep can
+take that from them. journal/newest-yields.md has the reasons.
 """
 
 from __future__ import annotations
 
-from livesteer.budget.reading import Spent
+from bisect import bisect_right
+from collections.abc import Sequence
+
+from livesteer.budget.account import Account
+from livesteer.budget.reading import Reading, Spent
+from livesteer.model.entries import RECORD
+from livesteer.model.monitors import Monitor
 
 ADMITTED = 0.5  # of the budget
-TURN_US = 30.0  # The least that a rank spends on a step at which any order is due, whatever it asks for.
+TURN_US = 30.0  # The least that a rank spends on a step at which any monitor is due, whatever it asks for.
 _FLOOR = 0.1  # of the budget is left to monitors, whatever upkeep takes
 _REQUESTS_MIN = 0.05  # of the budget is left to requests, whatever monitors take
 _UNSEEN_S = 3e-5  # of each step is lost where no clock of ours sees it, which matters at steps of a few ms
 _CREDIT_S = 4.0  # Monitors may run ahead by the whole budget of so many seconds, so a hiccup costs no step.
 _CREDIT_STEPS = 20  # or of so many steps
-_REPAID = 0.5  # of what they are allowed goes to pay back the records' credit
+_MORE_ROOM = 1.25  # Records that skip steps are weighed again at once if their room grows by this factor.
 _PACE_MIN = 1 / 1024
 
 
@@ -32,91 +38,151 @@ def room_us(budget: float, step_s: float, taken_us: float) -> float:
 
 
 class MonitorsPace:
-    """It is pure, and every rank holds an equal copy."""
+    """It is pure, and every rank holds an equal copy.
+
+    Once an account is in debt the ranks time each monitor, which is called *weighing*. When `is_choice_due`, they
+    compare those times, and `choose` which are to yield. Shares are of the solver's own time.
+    """
 
     def __init__(self) -> None:
-        self.pace = 1.0  # the share of their due steps at which records are taken
-        self.records_part = 0.0  # of the monitors' time in the period that is to be settled
-        self.is_commanded = False  # whether commands, schedules or series have added to its upkeep
-        self.firm_fitting = 1.0  # If this is under 1, only that part of the firm monitors' cost may go on.
-        self.needs_frames_time = False
-        self._debt_s = self._firm_debt_s = self._credit_s = 0.0
-        self._spent_s = self._served_s = 0.0  # by records, and the run's time that they were kept for. Both fade.
+        self.thinned_from = 0  # Unless it is 0, the records from this index on skip steps.
+        self.pace = 1.0  # the part of their due steps at which those are taken
+        self.is_choice_due = self.needs_frames_time = False
+        self._skipping, self._stopping = Account(), Account()
+        # The shares that monitors may take before records skip, and before others stop.
+        self._room = self._room_max = 0.0
+        self._spare = self._floor = 0.0  # what upkeep leaves of the target, and `_FLOOR` as a share
+        self._lasting = 0.0  # what they take, hiccups apart
         self._plain_upkeep_s = 0.0  # of a step, in the last period that had no commands
-        self._over_s = 0.0  # for which records have passed the budget in every period, even with no requests
+        # As the last choice found them: the share of those that can't skip, since a newer one can't, and `_room`.
+        self._pinned = self._chosen_room = 0.0
+        # Since weighing began, or the last choice: the solver's time, the monitors', and thinned records' steps.
+        self._weighed_s = self._spent_s = 0.0
+        self._due = self._taken = 0
         self._turn = 0.0
 
     @property
-    def affords(self) -> bool:
-        """Whether records are taken at the next step at which any is due."""
-        return self._turn + self.pace >= 1
+    def is_weighing(self) -> bool:
+        return bool(self.thinned_from or self._skipping.owed_s or self._stopping.owed_s)
 
     @property
-    def is_firm_in_debt(self) -> bool:
-        return self._firm_debt_s > 0
+    def affords(self) -> bool:
+        """Whether thinned records are taken at the next step at which any is due."""
+        return self._turn + self.pace >= 1
+
+    def is_thinned(self, monitor: Monitor) -> bool:
+        return 0 < self.thinned_from <= monitor.index and monitor.kind == RECORD
 
     def note_due_step(self, is_taken: bool) -> None:
         self._turn = min(max(self._turn + self.pace - is_taken, 0.0), 1.0)
+        self._due += 1
+        self._taken += is_taken
 
-    def note_departure(self) -> None:
-        """A firm order has gone. Those that are left have at least half the credit in which to show that they fit."""
-        self.firm_fitting, self._firm_debt_s = 1.0, min(self._firm_debt_s, self._credit_s / 2)
+    def note_change(self, served: Sequence[Monitor], has_lost_some: bool) -> None:
+        """Call it when the monitors that are served have changed. They come oldest first."""
+        newer = [it for it in served if it.index >= self.thinned_from]
+        if not (newer and all(map(self.is_thinned, newer))):  # No record skips a step while a newer alarm is served.
+            self.thinned_from, self.pace = 0, 1.0
+        if has_lost_some:  # What has been measured is no guide to the rest.
+            self._pinned = self._chosen_room = 0.0
+            self._stopping.restore_half()
+            self._begin_weighing()
+            self._turn = 1.0
 
-    def settle(
-        self, now: Spent, recent: Spent, budget: float, target: float, elapsed_s: float, steps: int, kept: float
-    ) -> float:
+    def settle(self, reading: Reading, now: Spent, recent: Spent, budget: float, target: float, kept: float) -> float:
         """End a period. `now` has its shares of step time, and `recent` those of the last few seconds.
 
         Steering aims at the share `target`. `kept` is the requests' usual floor. Returns what is left of that.
         """
-        floor, margin = _FLOOR * budget, (budget - target) / 2
-        ceiling = budget - max(margin, _UNSEEN_S * steps / (elapsed_s or 1.0))
+        elapsed_s, steps = reading.elapsed_s, reading.steps
+        ceiling = budget - max((budget - target) / 2, _UNSEEN_S * steps / (elapsed_s or 1.0))
         target = min(target, ceiling - _REQUESTS_MIN * budget)
         own_s = elapsed_s / (1 + sum(now))
-        self._credit_s = budget * max(_CREDIT_S, _CREDIT_STEPS * elapsed_s / max(steps, 1))
-        records = self.records_part * now.orders
         # These two come at every step, so whatever only one of the readings shows is a hiccup, or is over.
-        firm = min(now.orders - records, recent.orders)
+        self._lasting = lasting = min(now.orders, recent.orders)
         upkeep = min(now.upkeep + now.reports, recent.upkeep + recent.reports)
-
-        if steps and not (self.is_commanded or now.commands):
+        if steps and not (reading.signals.commanded or now.commands):
             self._plain_upkeep_s = upkeep * own_s / steps
+
+        self._spare, self._floor = target - upkeep, _FLOOR * budget
         promised = min(ceiling - self._plain_upkeep_s * steps / (own_s or 1.0), ADMITTED * budget)
-        for_firm = max(ceiling - upkeep, promised, floor)
-        records_floor = min(max(target - upkeep - firm, floor - firm, 0.0), floor)
-        self._firm_debt_s = max(self._firm_debt_s + min(firm - for_firm, budget) * elapsed_s, 0.0)
-        self.firm_fitting = for_firm / firm if firm > for_firm and self._firm_debt_s > self._credit_s else 1.0
-
+        self._room_max = max(ceiling - upkeep, promised, self._floor)
         requests = min(sum(recent) - recent.fixed, kept)
-        frames = min(recent.frames, floor)  # Frames are given up only if they take more than this.
-        assured = min(target - upkeep - frames, budget - upkeep - requests, ADMITTED * budget)
-        unused = target - sum(recent) + recent.orders
-        allowed = max(max(assured, unused) - firm, records_floor)
-        # An excess of firm monitors ends with their stop, and must not cost records a step.
-        is_over = records > allowed and now.fixed > ceiling and not self.is_firm_in_debt
-        self._over_s = self._over_s + elapsed_s if is_over else 0.0
-        self._pace_records(records, allowed, own_s, self._credit_s / budget)
+        frames = min(recent.frames, self._floor)  # Frames are given up only if they take more than this.
+        assured = min(self._spare - frames, budget - upkeep - requests, ADMITTED * budget)
+        self._room = max(assured, target - sum(recent) + recent.orders, self._floor)
+        self._keep_accounts(now, budget, ceiling, reading)
 
-        orders = min(now.orders, recent.orders)
-        self.needs_frames_time = min(orders, recent.frames + recent.reports) > floor and (
-            upkeep + recent.frames + orders + requests > ceiling or self.is_firm_in_debt
+        self.needs_frames_time = min(lasting, recent.frames + recent.reports) > self._floor and (
+            upkeep + recent.frames + lasting + requests > ceiling or self._stopping.owed_s > 0
         )
-        spare = ceiling - upkeep - firm - min(records, records_floor)
-        return min(max(spare, kept - firm, _REQUESTS_MIN * budget), kept)
+        unskipped = lasting if self._stopping.owed_s else min(lasting, self._pinned + self._floor)
+        return min(max(ceiling - upkeep - unskipped, kept - self._pinned, _REQUESTS_MIN * budget), kept)
 
-    def _pace_records(self, share: float, allowed: float, own_s: float, recent_s: float) -> None:
-        """Once they have used their credit, they pay it back. A period may hold none of their steps.
+    def choose(self, served: Sequence[Monitor], totals_s: Sequence[float], all_s: float) -> list[Monitor]:
+        """Set `thinned_from` and `pace`, and return the monitors that are to stop. `served` come oldest first.
 
-        The credit is for swells, so an excess that outlasts `recent_s` gets no more of it, however slight it is.
+        `totals_s` has what each takes of the busiest rank together with all older ones, by `unthinned_s`.
+        `all_s` is what they all did take of it.
         """
-        credit_s = self._credit_s
-        self._debt_s = min(max(self._debt_s + min((share - allowed) * own_s, credit_s / 2), 0.0), 1.25 * credit_s)
-        kept = recent_s / (recent_s + own_s)
-        self._spent_s = kept * self._spent_s + share * own_s
-        self._served_s = kept * self._served_s + self.pace * own_s
-        allowed -= min(_REPAID * allowed, self._debt_s / recent_s)
-        fits = allowed * self._served_s / self._spent_s if self._spent_s else 1.0
-        if self._debt_s > credit_s or self._over_s > recent_s:
-            self.pace = max(min(fits, self.pace, self.pace * allowed / share if share else 1.0), _PACE_MIN)
-        elif self.pace < 1:
-            self.pace = max(min(fits, 2 * self.pace, 1.0), _PACE_MIN)
+        share = self._spent_s / (self._weighed_s or 1.0)
+        totals = [share * it / (all_s or 1.0) for it in totals_s]
+        fitting, stopped = len(served), []
+        if self._stopping.overdrawn_s:
+            fitting = bisect_right(totals, self._room_max * max(share / (self._lasting or 1.0), 1.0))
+            stopped = [it for it in served[fitting:] if it.kind != RECORD]
+            # A record by time makes the ranks meet even at the steps that it skips.
+            stopped = stopped or [it for it in served[fitting:] if self.is_thinned(it) and it.args.get("every_time")]
+            self._stopping.restore_half()
+        pinned = max([place + 1 for place, it in enumerate(served[:fitting]) if it.kind != RECORD], default=0)
+        self._pinned = totals[pinned - 1] if pinned else 0.0
+        whole = max(pinned, bisect_right(totals, self._allowed))
+
+        first, pace = 0, 1.0
+        if whole < len(served):
+            taken = totals[whole - 1] if whole else 0.0
+            first = served[whole].index
+            pace = min(max((self._allowed - taken) / (totals[-1] - taken or 1.0), _PACE_MIN), 1.0)
+        if self.thinned_from and not self._taken:  # Nothing new is known of those that are thinned.
+            first, pace = min(first or self.thinned_from, self.thinned_from), min(pace, self.pace)
+        self.thinned_from, self.pace, self._chosen_room = first, pace, self._room
+        self._skipping.restore_half()
+        self._begin_weighing()
+        return stopped
+
+    def unthinned_s(self, monitor: Monitor, spent_s: float) -> float:
+        """What it would have taken with no step skipped."""
+        return spent_s * self._due / (self._taken or self._due or 1) if self.is_thinned(monitor) else spent_s
+
+    @property
+    def _allowed(self) -> float:
+        """Monitors that can't skip may fill the room, and the newer records then get a little of what requests have."""
+        return max(self._room, self._pinned, min(self._spare, self._pinned + self._floor))
+
+    def _keep_accounts(self, now: Spent, budget: float, ceiling: float, reading: Reading) -> None:
+        elapsed_s, own_s = reading.elapsed_s, reading.elapsed_s / (1 + sum(now))
+        credit_s = budget * max(_CREDIT_S, _CREDIT_STEPS * elapsed_s / (reading.steps or 1))
+        if self.is_weighing:
+            self._weighed_s += own_s
+            self._spent_s += now.orders * own_s
+        else:
+            self._begin_weighing()
+        excess = now.orders - self._allowed
+        if excess > 0 and now.fixed > ceiling:  # The credit is for swells, and even a slight overrun soon uses it up.
+            excess = max(excess, budget)
+        # It takes a few short periods to overdraw the first, or two long ones, so one stall costs no record a step.
+        most_s = credit_s * min(max(own_s / _CREDIT_S, 0.4), 0.6)
+        self._skipping.settle(min(excess * own_s, most_s), credit_s, most_s)
+        self._stopping.settle(min(self._lasting - self._room_max, budget) * elapsed_s, credit_s, most_s)
+
+        is_over = (excess > 0 and self._skipping.overdrawn_s) or self._stopping.overdrawn_s
+        has_grown = self._room > _MORE_ROOM * self._chosen_room
+        if has_grown and self.thinned_from and not self._taken:
+            self._turn = 1.0  # One more step shows what they cost now.
+        may_ease = self._taken and (has_grown or budget * self._weighed_s > 2 * credit_s)
+        self.is_choice_due = bool(self._weighed_s and (is_over or may_ease))
+
+    def _begin_weighing(self) -> None:
+        self._weighed_s = self._spent_s = 0.0
+        self._due = self._taken = 0
+        self.is_choice_due = False

@@ -18,6 +18,7 @@ class Spent(NamedTuple):
     views: float = 0.0  # their slow ones
     transfers: float = 0.0  # their gathers and uploads
     reports: float = 0.0  # their reports, beats and staging of commands
+    meetings: float = 0.0  # the collectives that batches of commands add, with the waits that those make
 
     @property
     def fixed(self) -> float:
@@ -38,7 +39,8 @@ class Spent(NamedTuple):
     def shown(self) -> tuple[float, ...]:
         """By the Allowance's KINDS."""
         agents = self.agents + self.background + self.reports
-        return self.upkeep, self.commands, self.frames + self.copies, self.answers, agents, self.orders
+        commands = self.commands + self.meetings
+        return self.upkeep, commands, self.frames + self.copies, self.answers, agents, self.orders
 
 
 class Signals(NamedTuple):
@@ -53,6 +55,7 @@ class Signals(NamedTuple):
     flooded: bool = False  # it is refusing over a fifth of its queries
     pressed: bool = False  # an agent is holding a gather or an upload back
     sharing: bool = False  # an agent has no core of its own
+    commanded: bool = False  # a boundary has had commands, schedules or forcings to see to
 
 
 class Reading(NamedTuple):
@@ -72,6 +75,5 @@ class Reading(NamedTuple):
     drift_s_max: float = 0.0
     admitted_s: float = 0.0  # the work that the busiest gateway has sent for the ranks to answer, in the rate's unit
     actions_s: float = 0.0  # the part of the commands' time that scheduled actions took, which no gateway can pace
-    met_s: float = 0.0  # With no `agree`: the part of the commands' time that ranks have lost by meeting for them.
-    met_s_max: float = 0.0  # The most that they can have lost by that, if the solver also makes them meet.
-    drift_lost: float = 0.0  # And the share of its time that the run has lost in waits for ballots, over many periods.
+    in_step: bool = True  # whether the ballots rode in the solver's own reductions
+    drift_lost: float = 0.0  # With no `agree`: the share of its time that the run has lately lost to ballots.

@@ -8,10 +8,9 @@ from __future__ import annotations
 
 import math
 
-from livesteer.budget.allowance import Allowance
+from livesteer.budget.batches import Batches
 from livesteer.budget.controller import Controller
 from livesteer.budget.lane_choice import UNWATCHED_SHARE, LaneChoice
-from livesteer.budget.meetings import Meetings
 from livesteer.budget.reading import Reading
 from livesteer.budget.sharing import Sharing
 
@@ -26,12 +25,9 @@ STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile
 
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
 _BALLOT_GAP_S_MAX = 0.02
-_BATCH_GAP_S = 0.02  # between batches of commands, while those are over their rate
 _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
-# Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
-_OVERDRAWN_S = 5.0
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -49,8 +45,7 @@ class Rhythm:
         self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.backlog_steps = 1.0  # and for those of a backlog of expensive ones
-        self.slows_backlog = False
-        self.meetings = Meetings()
+        self.batches = Batches()
         self._lane = LaneChoice()
         self._sharing = Sharing()
         self._blocking_owes_s = 0.0  # what the last ballots that blocked have cost
@@ -61,8 +56,6 @@ class Rhythm:
         self._copies = 0
         self._copy_credit_s = 0.0
         self._copy_was_wanted = False
-        self._commands_debt_s = 0.0
-        self._batches_s = 0.0  # that commands took in the last period that had any
 
     def note_copy(self) -> None:
         self.copy_due = False
@@ -82,7 +75,9 @@ class Rhythm:
         self._plan_frames(reading, controller, step_s)
         for_copies = max(allowance.background_rate - controller.recent.background, allowance.background_rate / 2)
         self._plan_copies(reading, allowance.budget, for_copies)
-        self._plan_commands(reading, allowance, step_s)
+        self.batches.settle(reading, controller, self.step_s)
+        self.command_steps = self.batches.steps_apart(step_s)
+        self.backlog_steps = max(self.batches.backlog_gap_s / step_s, 1.0)
 
     def _follow_steps(self, reading: Reading) -> None:
         """A period counts as only a few steps longer than usual, since it may have had a pause."""
@@ -125,27 +120,6 @@ class Rhythm:
         fetching_s = min(reading.fetch_s / (share * budget), _SPAN_S_MAX)
         fetching_s = max(fetching_s, reading.fetch_s / (FOLLOWED_SHARE * budget))
         self.answer_steps = max(math.ceil(fetching_s / step_s), self._sharing.steps)
-
-    def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
-        """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
-        meetings = self.meetings
-        meetings.settle(reading, allowance.budget, allowance.command_rate)
-        earned_s = meetings.work_rate * reading.elapsed_s + meetings.unbilled_s
-        self._commands_debt_s = max(self._commands_debt_s + reading.spent.commands - earned_s, 0.0)
-        is_over = self._commands_debt_s and reading.spent.commands
-        self.command_steps = math.ceil(max(_BATCH_GAP_S if is_over else 0.0, meetings.gap_s) / step_s) or 1
-        self._batches_s = reading.spent.commands or self._batches_s
-        gap_s = self._backlog_gap_s(allowance)
-        self.slows_backlog, self.backlog_steps = gap_s > 0, max(gap_s / step_s, 1.0)
-
-    def _backlog_gap_s(self, allowance: Allowance) -> float:
-        """A backlog slows down as its debt grows, but never waits longer than it takes to pay for its last batches.
-
-        So the debt is bounded, and an old one, such as that of a rank's stall, stops no acked command.
-        """
-        if (overdrawn_s := self._commands_debt_s / allowance.budget - _OVERDRAWN_S) <= 0:
-            return 0.0
-        return max(min(overdrawn_s / 2, self._batches_s / allowance.command_rate), PERIOD_S)
 
     def _plan_frames(self, reading: Reading, controller: Controller, step_s: float) -> None:
         """After a request has had to wait for a frame they are far apart, so that each outlasts a slow network."""

@@ -9,6 +9,13 @@ That part is the CPU time that steering has used on the core, but over a period 
 than the kernel's count of how long the rank has waited for the core. So neither another rank's solver nor unrelated
 load is counted, and nor is an agent that works while the solver sleeps.
 
+Where neighbours take part of a core, a second of CPU time costs the step more than a second, for steering as for the
+solver. So CPU time is scaled by the core's *slowness*, which is measured over all the job's work on that core. A stall
+then costs steering its share, and no more if it happens to fall inside a call.
+
+Ranks leave the solver's reduction together, so a meeting that follows it loses what the first to come has waited. Only
+the solver's own work before that meeting comes off.
+
 A step ends when its slowest rank does, and halo exchanges pass a rank's delay on to its neighbours. So the step loses
 the longest calls of any rank, and then the most that an agent has taken from any. Only the time for which a rank still
 waits in the reduction comes off its agent's, and only that for which its whole node does comes off its calls'. With no
@@ -32,14 +39,17 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from itertools import accumulate
-from operator import methodcaller
+from operator import methodcaller, sub
 from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import astuple
 
 from livesteer._native import Sums
 from livesteer.budget import clock, cores
 from livesteer.budget.call_clock import CallClock
 from livesteer.budget.controller import RECENT_S
-from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
+from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS, SOLVERS
 from livesteer.budget.reading import Reading, Signals, Spent
 
 # The kinds of a rank's own work, as they are placed in `Spent`.
@@ -57,7 +67,18 @@ _FREE_STEPS = 3  # A rank that has got so far ahead is not being held by its nei
 # A period uses up at most so much of a lead, or this part of its steps. A rank that falls further behind was stopped.
 _USED_S_MAX, _USED_STEPS_MAX, _USED_PART_MAX = 0.2, 2, 0.1
 _DRIFT_OVER_S, _DRIFT_OVER_PERIODS = 20.0, 8  # Ballots lose time in bursts, so they are charged its mean over so long.
+_SHARED_MEETINGS = 2  # A batch needs so many whatever its length. Any more are its handlers' own, and are billed.
+_SLOWNESS_MAX = 4.0  # A core that is away for longer has been stopped.
 _SHARED_CLOCKS = {name: partial(methodcaller(name), clock) for name in ("now_s", "core")}  # looked up at each reading
+
+
+class _Meetings(Struct, gc=False):
+    """A period's collectives, apart from ballots."""
+
+    count: float = 0.0
+    waited_s: float = 0.0
+    batches: float = 0.0  # So many were the first after a ballot,
+    before_s: float = 0.0  # and came so long after those in all.
 
 
 class Sensor(Sums):
@@ -66,11 +87,12 @@ class Sensor(Sums):
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 13 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 18 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
         *("_drift_lost", "_effects_s", "_fetched_s", "_paces_s", "_longest_s", "_was_commanded"),
+        *("_met", "_met_after", "_core_s", "_core_seen"),
         *("_cast_steps", "calls", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
@@ -85,6 +107,7 @@ class Sensor(Sums):
     _mates_s: float  # that other ranks' calls have used of its core
     _agent_s: float  # that the agent has
     _elsewhere_s: float
+    slowness: float  # the seconds that its core has lately needed for a second of the job's CPU time
     _slack_s: float  # that it has waited in the solver's reductions
     _commanded_s: float  # in commands, with their waits for other ranks
     _drift_s: float  # in other waits that the solver alone would not have had
@@ -106,6 +129,11 @@ class Sensor(Sums):
         self._period_seen = [0.0] * (REPORTS + 1 - QUERIES)  # the agent's totals by purpose, as the period began
         self._queued_s = 0.0  # the kernel's count, as it began
         self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
+        self.slowness = 1.0
+        self._core_seen: list[float] = []  # the clocks by which that is found, as the period began
+        self._core_s = (0.0, 0.0)  # the job's CPU time on its core, and what neighbours have added to that, both fading
+        self._met = _Meetings()  # in this period
+        self._met_after = -math.inf  # the `left_at` of the last ballot that one has followed
         self._spent_s: Any = memoryview(bytearray(8 * len(_OWN_KINDS))).cast("d")
         self._recent = (0.0, 0.0)  # time passed and `_drift_s`, both fading
         self._ordered_s = 0.0  # that this rank has waited for others in this period, for the sake of monitors
@@ -180,6 +208,13 @@ class Sensor(Sums):
         self._waited_s += held_s
         self._spun_s += cpu_s
         self.calls.waited_s += held_s - cpu_s
+        met = self._met
+        met.count += 1
+        met.waited_s += held_s
+        if self._met_after != self.left_at:
+            self._met_after = self.left_at
+            met.batches += 1
+            met.before_s += clock.now_s() - held_s - self.left_at
 
     def worked_s(self) -> float:
         """A CPU clock for part of a timed call. It stands still while MPI spins."""
@@ -226,14 +261,17 @@ class Sensor(Sums):
         """Votes, to be combined by minimum. `sharers` is how many ranks take turns on a core."""
         self._spent_s[UPKEEP] += self._upkeep_s
         ballot_s = self._spent_s[UPKEEP] / (self._ballots + 1)
-        spent_s = self._take_kinds(sharers)
+        self._follow_slowness(sharers)
+        spent_s, commanded_s = self._take_kinds(sharers), self._commanded_s
         self._excuse_a_stop()
+        sharers *= self.slowness
         self.calls.shares_python = clock.shares_python()
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
-        least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
+        least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s, commanded_s]
         most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, self._commanded_s]
-        most += [self._slack_s, *spent_s, *signals]
+        most += [self._slack_s, *astuple(self._met), *spent_s, *signals]
+        self._met = _Meetings()
         if self.steps:
             self._step_s = (self._period_s - self._drift_s) / self.steps
             self._step_slack_s = self._slack_s / min(self._ballots + 1, self.steps)
@@ -245,19 +283,26 @@ class Sensor(Sums):
 
         They then show its ranks' slack, unless they were `skipping` steps.
         """
-        by_drift_s, with_timing_s, with_monitors_s, lost_s, usable_s, drift, ballot_s = votes[:7]
+        by_drift_s, with_timing_s, with_monitors_s, lost_s, usable_s, drift, ballot_s, commanded_s = votes[:8]
         self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
-        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[7:]]
+        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[8:]]
+        met, most = _Meetings(*most[:4]), most[4:]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         added_s = self._delay_s if in_step and not skipping else self.most_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
-        # Where ranks must meet, the run loses the time of the one that is held for least.
-        met_s = max(lost_s - with_monitors_s - spent_s[COMMANDS], 0.0)
-        if not in_step:
+        # Where ranks must meet, the run loses at least the time of the one that is held for least.
+        work_s = spent_s[COMMANDS]
+        met_s = max(lost_s - with_monitors_s - work_s, 0.0)
+        if in_step:
+            waits_s = max(met_s, commanded_s_max - max(met.before_s, work_s)) if met.count else met_s
+            met_s = min(waits_s, met.waited_s) * min(_SHARED_MEETINGS * met.batches / (met.count or math.inf), 1.0)
+            spent_s[COMMANDS] += waits_s - met_s
+        else:
             met_s = min(met_s, usable_s)
-        met_s_max = max(min(commanded_s_max - spent_s[COMMANDS], 2 * usable_s), met_s)
-        spent_s[COMMANDS] += met_s
+            if commanded_s > work_s + 2 * usable_s:  # A rank was stopped, or handlers were slow on one after another.
+                spent_s[COMMANDS] = max(work_s, min(commanded_s, met.count * work_s))
+                met_s = max(met_s + work_s - spent_s[COMMANDS], 0.0)
         # Ranks that meet at every step anyway lose only what the last at a meeting goes on to wait in the reduction.
         lost_s_max = _LAST_IN_TURNS * slack_s * max(self.steps / (self._ballots or 1), 1.0) if in_step else math.inf
         spent_s[ORDERS] += min(with_monitors_s - with_timing_s, lost_s_max)
@@ -265,11 +310,11 @@ class Sensor(Sums):
         over_s = max(_DRIFT_OVER_S, _DRIFT_OVER_PERIODS * self.elapsed_s)
         self._drift_lost += (by_drift_s * (not in_step) - self._drift_lost * self.elapsed_s) / over_s
         spent_s[UPKEEP] += by_drift_s if in_step else self._drift_lost * self.elapsed_s
-        spent = Spent._make(spent_s)
+        spent = Spent._make(spent_s)._replace(meetings=met_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
         reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
         if not in_step:
-            reading = reading._replace(met_s=met_s, met_s_max=met_s_max, drift_lost=self._drift_lost)
+            reading = reading._replace(in_step=False, drift_lost=self._drift_lost)
         self._cast_steps -= self.steps
         self.steps = self._ballots = 0
         self.elapsed_s = self._delay_s = self.most_s = 0.0
@@ -314,6 +359,23 @@ class Sensor(Sums):
         row = cores.row_of(self._core)
         return self.table[row + RANKS], self.table[row + AGENT], self.table[ELSEWHERE]
 
+    def _follow_slowness(self, sharers: float) -> None:
+        """Of the time for which this rank has wanted its core, neighbours have had what the job has not."""
+        now_s, cpu_s, row = clock.now_s(), clock.cpu_s(), cores.row_of(self._core)
+        before = self._core_seen
+        self.table[row + SOLVERS] += max(cpu_s - before[0], 0.0) if before else 0.0
+        self._core_seen = [cpu_s, now_s, now_s - clock.held_s(), self.table[row + SOLVERS]]
+        own_s, passed_s, kept_off_s, solvers_s = map(sub, self._core_seen, before or self._core_seen)
+        if own_s > 0 and passed_s > 0:
+            # The table's total is another core's if the rank has moved.
+            job_s = max(solvers_s * (solvers_s < 2 * passed_s), sharers * own_s) + self._agent_s
+            wanted_s = own_s + kept_off_s
+            # A rank that mostly sleeps waits for its core as it wakes, and for no longer if it then has more to do.
+            lost_s = min(wanted_s - job_s, (_SLOWNESS_MAX - 1) * job_s) * min(2 * wanted_s / passed_s, 1.0)
+            kept = 2 * RECENT_S / (2 * RECENT_S + passed_s)
+            self._core_s = kept * self._core_s[0] + job_s, kept * self._core_s[1] + lost_s
+            self.slowness = 1 + max(self._core_s[1], 0.0) / self._core_s[0]
+
     def _take_kinds(self, sharers: float) -> list[float]:
         """What has been taken from this rank in the period. Other ranks' calls are taken to be like its own."""
         own_s, felt = self._spent_s.tolist(), self._felt
@@ -332,4 +394,4 @@ class Sensor(Sums):
         for kind in _OWN_KINDS:
             self._spent_s[kind] = 0.0
         self._upkeep_s = self._mates_s = self._agent_s = self._elsewhere_s = 0.0
-        return [crowding * it for it in own_s] + [scale * it for it in parts_s]
+        return [crowding * it for it in own_s] + [scale * it for it in parts_s] + [0.0]

@@ -38,7 +38,7 @@ SHORT_UNTIL, HOGGED_UNTIL, FLOODED_UNTIL = range(13, 16)
 PERSISTENT, PERSISTENT_UNTIL = 48, 49  # the agent's: an integer that names its persistent questions, and a float
 # The ranks' state, with the shares of its allowance last. A checksum follows: any rank may write it until the agent has
 # chosen one, and may be stopped or die halfway.
-_STATE = struct.Struct(f"qddqq7dqdqq??{len(KINDS)}d")
+_STATE = struct.Struct(f"qddqq7dqdqq??q{len(KINDS)}d")
 _CHECKSUM = struct.Struct("I")
 _STATE_BYTES = slice(128, 128 + _STATE.size + _CHECKSUM.size)
 

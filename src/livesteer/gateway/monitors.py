@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from livesteer.budget import monitors as budget
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
-from livesteer.model.entries import DEFINE, FORGET, Command
+from livesteer.model.entries import DEFINE, FORGET, RECORD, Command
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.monitors import NAME_CHARS_MAX, NOUNS
 from livesteer.wire import api, codec
@@ -26,8 +26,7 @@ def admit(run_state: RunState, command: Command) -> Command:
         return command
     if command.cost_us + turns_us(run_state, command) > room_us(run_state):
         raise overload(run_state, command, "ask for less, or less often")
-    is_raised = run_state.allowance.budget < _ROUNDED * run_state.budget()
-    return replace(command, args=command.args | {"budget": run_state.budget()}) if is_raised else command
+    return replace(command, args=command.args | {"budget": run_state.budget()}) if _is_raised(run_state) else command
 
 
 def check_name(run_state: RunState, command: Command) -> None:
@@ -50,11 +49,20 @@ def name_of(asked: api.Question | api.NewRecord | api.NewAlarm) -> bytes:
 
 
 def room_us(run_state: RunState) -> float:
-    """What one more order may cost the busiest core at each step."""
+    """What one more monitor may cost the busiest core at each step."""
     allowance, step_s = run_state.allowance, run_state.vitals.step_s
     if not (allowance.period and 0 < step_s < math.inf):
         raise Unavailable("the run has not timed its steps yet, so it can't tell what the budget would carry")
-    return budget.room_us(run_state.budget(), step_s, run_state.expected_monitors().cost_us)
+    expected = run_state.expected_monitors()
+    thinned = [it for it in expected.of(RECORD) if it.index == allowance.thinned_from] if allowance.thinned_from else []
+    if thinned and not _is_raised(run_state):  # Whatever they were expected to cost, they have filled the room.
+        return 0.0
+    return budget.room_us(run_state.budget(), step_s, expected.cost_us)
+
+
+def _is_raised(run_state: RunState) -> bool:
+    """Whether the ranks have yet to take up a higher budget."""
+    return run_state.allowance.budget < _ROUNDED * run_state.budget()
 
 
 def turns_us(run_state: RunState, command: Command) -> float:

@@ -57,7 +57,7 @@ class Finisher:
             for order in np.frombuffer(indices, "<i8").tolist():
                 if order not in self._book.commands:
                     await self._book.learn_of(order)
-                is_left_out = roll["left_out"] or (roll.get("records_left_out") and not self._is_alarm(order))
+                is_left_out = roll["left_out"] or 0 < roll["records_left_out"] <= order
                 result = due.results[order] = LEFT_OUT if is_left_out else self._result(order, answers)
                 if isinstance(result, str):
                     self.lacks[order] = result
@@ -74,9 +74,6 @@ class Finisher:
         self._left_out = left_out
         self.answered = Reach(turn.attempt, turn.mark.step, turn.mark.time)
         return Turn(turn.attempt, turn.number, turn.mark.step, turn.mark.time, turn.mark.index, dues)
-
-    def _is_alarm(self, order: int) -> bool:
-        return order in self._book.commands and self._book.commands[order].name == ALARM
 
     def _result(self, order: int, answers: dict[int, batches.Answer]) -> bytes | str:
         try:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from livesteer.budget import clock
 from livesteer.budget.controller import Controller
 from livesteer.budget.laps import Laps
-from livesteer.budget.reading import Signals, Spent
+from livesteer.budget.reading import Reading, Signals, Spent
 from livesteer.budget.rhythm import PERIOD_S, STARTING_PERIODS, Rhythm
 from livesteer.budget.sensor import Sensor
 from livesteer.frames import board, outbox
@@ -20,13 +20,14 @@ from livesteer.rank.commands.schedules import Pace
 from livesteer.rank.node import Node
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
+_CALM = 0.7  # of the budget. While a load takes less, periods are twice as long.
 _LANE_TURN_S = 3.0
 
 
 class Accounts:
     """They are settled once a period, by votes that ride in a ballot."""
 
-    WIDTH = 4 + Sensor.WIDTH + Laps.WIDTH
+    WIDTH = 4 + Sensor.WIDTH
 
     def __init__(self, budget: float, sensor: Sensor) -> None:
         self.sensor = sensor
@@ -37,6 +38,7 @@ class Accounts:
         self.due_s = 0.0  # how long the sensor's period is to be
         self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
+        self.is_commanded = False  # for the signal of that name
         self.has_backlog = False  # of commands that have proved too slow for their batches
         self._node: Node | None = None
         self._served = 0  # the agent's count of requests for a lasting frame, when the last one had been kept
@@ -57,11 +59,11 @@ class Accounts:
         now = clock.now_s()
         self._voted_step = self.commands_step
         self._node = node
-        laps = self.laps.cast(self.controller.orders.is_firm_in_debt)
+        commanded, self.is_commanded = self.is_commanded, False
         actions_s, self._counted_actions_s = self.actions_s - self._counted_actions_s, self.actions_s
         if not node:
-            signals = Signals(frameless=cramped or self._keeps_no_frames(now))
-            return [0.0, 0.0, -1.0, -actions_s, *self.sensor.cast_period(signals, 1.0), *laps]
+            signals = Signals(frameless=cramped or self._keeps_no_frames(now), commanded=commanded)
+            return [0.0, 0.0, -1.0, -actions_s, *self.sensor.cast_period(signals, 1.0)]
         floats, words = node.board.floats, node.outbox.ints
         self.calls = node.board.ints[board.CALLS]
         signals = Signals(
@@ -74,6 +76,7 @@ class Accounts:
             flooded=floats[board.FLOODED_UNTIL] > now,
             pressed=floats[board.PRESSED_UNTIL] > now,
             sharing=not words[outbox.SPARE],
+            commanded=commanded,
         )
         words[outbox.SLACK_US] += (int(1e6 * self.sensor.slack_s) - words[outbox.SLACK_US]) // 2
         words[outbox.CORE] = clock.core()
@@ -81,18 +84,19 @@ class Accounts:
         before_s, self._admitted_s = self._admitted_s, node.board.admitted_s()
         admitted_s = max(map(sub, self._admitted_s, before_s), default=0.0)
         # The newest budget counts, since a node whose agent is lost hears of no change.
-        most = [floats[board.BUDGET], max(admitted_s, 0.0), self.sharers, actions_s]
-        return [-it for it in most] + self.sensor.cast_period(signals, self.sharers) + laps
+        most = [floats[board.BUDGET], max(admitted_s, 0.0), self.sharers * self.sensor.slowness, actions_s]
+        return [-it for it in most] + self.sensor.cast_period(signals, self.sharers)
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
-        Laps.count(votes[-Laps.WIDTH :], controller.orders)
-        reading = self.sensor.count_period(votes[4 : -Laps.WIDTH], in_step, rhythm.skipped_steps > 0)
+        reading = self.sensor.count_period(votes[4:], in_step, rhythm.skipped_steps > 0)
         reading = reading._replace(admitted_s=-votes[1], actions_s=min(-votes[3], reading.spent.commands))
         if starting := controller.allowance.period < STARTING_PERIODS:
-            reading = reading._replace(spent=Spent(commands=reading.spent.commands), drift_lost=0.0)
+            commanded = Spent(commands=reading.spent.commands, meetings=reading.spent.meetings)
+            reading = reading._replace(spent=commanded, drift_lost=0.0)
             self.sensor.forget_leads()
-        controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget, rhythm.step_s)
+        budget = board.unnumbered(-votes[0]) or controller.allowance.budget
+        controller.settle(reading._replace(spent=rhythm.batches.billed(reading.spent)), budget, rhythm.step_s)
         blocked = not rhythm.span_steps
         rhythm.settle(reading, controller)
         if blocked != (not rhythm.span_steps):
@@ -101,20 +105,25 @@ class Accounts:
         ballot_steps = rhythm.skipped_steps + max(lag_steps, 1)
         controller.allowance = replace(
             controller.allowance,
-            command_rate=rhythm.meetings.work_rate,
-            commands_s=controller.allowance.commands_s - rhythm.meetings.unbilled_s,
             commands_step=self._voted_step,
             crowding=-votes[2],
             answer_steps=math.ceil(rhythm.answer_steps / ballot_steps) * ballot_steps,
             lag_steps=lag_steps,
-            expensive_meetings=rhythm.meetings.are_expensive,
-            backlogged=self.has_backlog and rhythm.slows_backlog,
+            expensive_meetings=rhythm.batches.are_expensive,
+            backlogged=self.has_backlog and rhythm.batches.backlog_gap_s > 0,
+            thinned_from=controller.orders.thinned_from,
         )
         self.pace = Pace(controller.allowance.budget, rhythm.step_s)
-        # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
-        period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
-        period_s = period_s if reading.signals.watched else PERIOD_S
+        period_s = self._plan_period(reading)
         self.due_s = 0.0 if starting else period_s - 1.5 * rhythm.step_s * ballot_steps
+
+    def _plan_period(self, reading: Reading) -> float:
+        if not reading.signals.watched:  # The run has budget to spare, and should change its lane soon if that ends.
+            return PERIOD_S
+        controller = self.controller
+        is_calm = sum(controller.recent) < _CALM * controller.allowance.budget and controller.savings >= 1
+        factor = 2 if is_calm and reading.in_step and reading.spent.quick and not reading.signals.pressed else 1
+        return min(max(factor * _BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), factor * 2 * PERIOD_S)
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

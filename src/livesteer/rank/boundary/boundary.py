@@ -593,7 +593,7 @@ class Boundary:
         self._commands.add_cost(self._effects.end() + self._effects_s)
         self._effects_s = 0.0
         self.accounts.commands_step = int(step)
-        self.accounts.laps.is_commanded |= self._commanding
+        self.accounts.is_commanded |= self._commanding
         presenter.take_outside_time(UPKEEP)
         self._sensor.begin()
         if news := self._commands.publish(time):

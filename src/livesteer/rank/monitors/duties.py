@@ -36,7 +36,7 @@ class Duty:
         return True
 
     def laps_asking_about(self, names: list[str]) -> list[int]:
-        """The laps of the monitors whose next `serve` may run a view of one of these objects, the firm first."""
+        """The laps of the monitors whose next `serve` may run a view of one of these objects."""
         return []
 
     def is_idle(self) -> bool:
@@ -46,9 +46,9 @@ class Duty:
     def pass_over(self, step: int) -> None:
         raise NotImplementedError
 
-    def firm_costs(self) -> dict[int, float]:
-        """By order, in any unit of time: what each has lately taken of this rank that no leaving out could save."""
-        return {}
+    def costs_s(self) -> dict[int, float]:
+        """By index, what each monitor that is served has taken of this rank since the laps were last cleared."""
+        raise NotImplementedError
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
         """In `publish`. `pieces_of` is None on all ranks if no duty `looks`, or the objects may be stale.

@@ -4,20 +4,20 @@ from __future__ import annotations
 
 import logging
 import os
+from operator import attrgetter
 from typing import Any
 
 import numpy as np
 
 from livesteer.budget.laps import Laps
 from livesteer.budget.monitors import MonitorsPace
-from livesteer.model.entries import Progress
-from livesteer.model.monitors import NOUNS, Monitors
+from livesteer.model.entries import DEFINE, Progress
+from livesteer.model.monitors import NOUNS, Monitor, Monitors
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.monitors import early_checkpoints
 from livesteer.rank.monitors.duties import Duty, Mark, PiecesOf
 from livesteer.rank.monitors.early_checkpoints import Early, Publishing
 from livesteer.rank.monitors.recording import Recording
-from livesteer.rank.monitors.stopping import too_expensive
 from livesteer.rank.monitors.tracks import Tracks
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
@@ -50,7 +50,7 @@ class Duties:
         self._recording = Recording(orders, objects, comm, laps, pace)
         self._tracks = Tracks(orders, objects, comm, laps, shelf)
         self._all = [self._recording, self._tracks]
-        self._firm: set[int] = set()
+        self._served: list[Monitor] = []  # the oldest first
         self._revision = 0
         self._saved_early: tuple[int, int] | None = None  # A checkpoint of this step and `published` is incomplete.
         self._last_saved: dict[str, bytes] | None = None  # once the run has ended
@@ -62,19 +62,20 @@ class Duties:
     def follow(self) -> None:
         """Call it when the monitors may have changed."""
         if self._revision != self._monitors.revision:
+            served = [it for it in self._monitors.live.values() if it.is_served and it.kind != DEFINE]
+            before, self._served = self._served, sorted(served, key=attrgetter("index"))
+            if has_lost_some := bool({it.index for it in before} - {it.index for it in served}):
+                self._laps.spent_s.clear()
+            self._pace.note_change(self._served, has_lost_some)
             self.busy = [it for it in self._all if it.follow()]
-            firm, self._firm = self._firm, {index for it in self.busy for index in it.firm_costs()}
-            if firm - self._firm:  # What has been measured is no guide to the rest.
-                self._pace.note_departure()
-                self._laps.firm_s.clear()
             self._revision = self._monitors.revision
             self._objects.list_orders(self._monitors)
             self._plan()
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
         """True if the agent has news."""
-        if self._pace.firm_fitting < 1:
-            self._stop_too_expensive(mark[0])
+        if self._pace.is_choice_due:
+            self._choose(mark[0])
         self._laps.start()
         news = [it.serve(mark, pieces_of, node) for it in self.busy]
         self._monitors.published += 1
@@ -87,7 +88,7 @@ class Duties:
         if laps := [lap for it in self.busy for lap in it.laps_asking_about(self._objects.audited)]:
             self._laps.start()
             self._objects.prepare_look(self._comm, steps, is_final)
-            self._laps.end(laps[0])
+            self._laps.end(min(laps))
 
     def pass_over(self, step: int) -> None:
         for it in self.busy:
@@ -123,21 +124,26 @@ class Duties:
             self._shelf.leave(*early, codec.encode(state), max(self._tracks.grids_bytes, 1), completes=True)
 
     def _plan(self) -> None:
-        self.looking = self.has_work = False
+        if self._laps.is_weighing != self._pace.is_weighing:
+            self._laps.is_weighing = self._pace.is_weighing
+            self._laps.spent_s.clear()
+        self.looking, self.has_work = False, bool(self.busy) and self._pace.is_choice_due
         for it in self.busy:
             self.looking |= it.looks()
             self.has_work = self.has_work or self.looking or not it.is_idle()
 
-    def _stop_too_expensive(self, step: int) -> None:
-        """Collective."""
-        own = {index: cost for it in self.busy for index, cost in it.firm_costs().items()}
-        orders = [it for it in self._monitors.live.values() if it.index in own]
-        self._comm.minimum(costs := -np.array([0.0, *[own[it.index] for it in orders]]))
-        for order in too_expensive(orders, (-costs[1:]).tolist(), self._pace.firm_fitting):
-            self._monitors.stop(order.name, step)
+    def _choose(self, step: int) -> None:
+        """Compare what the monitors have cost the ranks, and have the newest yield. Collective."""
+        spent_s = {index: cost_s for it in self.busy for index, cost_s in it.costs_s().items()}
+        whole_s = [self._pace.unthinned_s(it, spent_s[it.index]) for it in self._served]
+        self._comm.minimum(votes := -np.append(np.cumsum(whole_s), sum(spent_s.values())))
+        *totals_s, all_s = (-votes).tolist()
+        for it in self._pace.choose(self._served, totals_s, all_s):
+            self._monitors.stop(it.name, step)
             if self._comm.rank == 0:
-                logger.warning("the %s %r: %s", NOUNS[order.kind], order.name, self._monitors.live[order.name].problem)
-        self._pace.note_departure()
+                logger.warning("the %s %r: %s", NOUNS[it.kind], it.name, self._monitors.live[it.name].problem)
+        self._laps.spent_s.clear()
+        self._recording.follow()
         self.follow()
 
     def _save(self, step: int, together: bool, publishing: Publishing) -> dict[str, bytes]:

@@ -8,19 +8,20 @@ its step. So a beat looks at each step that could reach its due one, going by th
 If the solver passes that with a gap wider than any before, the next published step stands in.
 
 A turn with no answers costs nearly as much as one with a few. So a step that the budget leaves out takes no turn if the
-next roll will soon show the gap. The budget leaves out only records, and never alarms.
+next roll will soon show the gap. The budget thins only the newest records, and never alarms.
 """
 
 from __future__ import annotations
 
 import math
+from itertools import groupby
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.budget.laps import RECORDS, Laps
+from livesteer.budget.laps import Laps
 from livesteer.budget.monitors import MonitorsPace
 from livesteer.model.beats import always_takes_turn, due_after, intervals_in
 from livesteer.model.entries import ALARM, RECORD
@@ -39,6 +40,7 @@ from livesteer.wire import codec, tree
 _WAKE_S, _WAKE_STEPS = 0.06, 12  # Waking the agent costs more than a turn does, so short steps share a wake.
 _ROLL = batches.pack(unattended.ROLL, "", unattended.ROLL_PATH, Plan({}))
 _LAP = "\n"  # No object's key begins so. A question about such a key has no answer, and shows when it is reached.
+_LAPS_PER_E = 16  # A lap costs as much as a gauge, so there are only so many for each factor of e in records' count.
 
 
 class _Beat(Struct, array_like=True):
@@ -71,6 +73,7 @@ class _Members(Struct):
     orders: list[Monitor] = []
     objects: dict[str, bool] = {}  # whether each has nested levels
     basis: list[tuple[str, bytes]] = []  # their query keys and finer levels, when the questions were made
+    has_laps: bool = False
     questions: bytes = b""
     indices: bytes = b""
 
@@ -87,12 +90,13 @@ class Recording(Duty):
         super().__init__(orders, objects, comm, laps)
         self._pace = pace
         self._beats: dict[str, _Beat] = {}
-        self._groups: list[tuple[_Beat, _Members, _Members]] = []  # each beat, with its alarms and its records
-        self._alarms = _Members()
+        self._groups: list[tuple[_Beat, _Members, _Members]] = []  # each beat, its whole ones and its thinned
+        self._has_alarms = False
+        self._served: list[Monitor] = []
         self._timed: list[int] = []  # the records by time
         self._plans: dict[int, tuple[str, Any]] = {}  # by order, each with its query key
         self._finer = FinerLevels(comm)
-        self._is_afforded = True  # True if the next step's records are to be taken. The solver may be told beforehand.
+        self._is_afforded = True  # True if thinned records are to be taken next. The solver may be told beforehand.
         self._is_short = False  # True if a due step has been left out since the last turn.
         self._published: int | None = None  # The last step that was, if this attempt has had monitors since.
         self._stride = self._widest = 0  # the greatest common divisor of the gaps between those, and the greatest gap
@@ -107,7 +111,7 @@ class Recording(Duty):
 
     def follow(self) -> bool:
         groups: dict[str, tuple[_Beat, _Members, _Members]] = {}
-        served = [it for it in self.orders.live.values() if it.kind in (RECORD, ALARM) and it.is_served]
+        self._served = served = [it for it in self.orders.live.values() if it.kind in (RECORD, ALARM) and it.is_served]
         for order in served:
             every, every_time = order.args.get("every", 1), order.args.get("every_time", 0.0)
             phase = order.step % every
@@ -118,25 +122,21 @@ class Recording(Duty):
                 if beat.count:
                     beat.due = due_after(beat.previous, phase, every)
                 groups[key] = beat, _Members(), _Members()
-            _, alarms, records = groups[key]
-            (alarms if order.kind == ALARM else records).add(order)
+            _, whole, thinned = groups[key]
+            (thinned if self._pace.is_thinned(order) else whole).add(order)
         if not self._groups:
             self._is_afforded, self._published, self._horizon = True, None, math.inf
         self._beats, self._groups = {key: it[0] for key, it in groups.items()}, list(groups.values())
-        self._alarms = next((it for _, it, _ in self._groups if it.orders), _Members())
+        self._has_alarms = any([it.kind == ALARM for it in served])
         self._timed = [it.index for it in served if it.args.get("every_time")]
         self._plans = {it.index: self._plans[it.index] for it in served if it.index in self._plans}
         return bool(groups)
 
     def looks(self) -> bool:
-        if self._alarms.orders:
-            return True
-        return self._is_afforded and any([it.due <= self._horizon for it in self._beats.values()])
+        return self._has_alarms or bool(self._due_next())
 
     def laps_asking_about(self, names: list[str]) -> list[int]:
-        due = [it for beat, _, it in self._groups if self._is_afforded and beat.due <= self._horizon]
-        alarms = [it.index for it in self._alarms.orders if it.object in names]
-        return alarms + [RECORDS for it in due for name in names if name in it.objects]
+        return [it.index for members in self._due_next() for it in members.orders if it.object in names]
 
     def is_idle(self) -> bool:
         for beat in self._beats.values():
@@ -161,27 +161,24 @@ class Recording(Duty):
             time = float(times[0])
             self.laps.end(self._timed[0])
         roll: list[Any] = []
-        for_alarms = for_records = b""
+        asked: list[_Members] = []
         takes_turn = was_due = False
-        for beat, alarms, records in self._groups:
+        for beat, whole, thinned in self._groups:
             if beat.due > step or (beat.due > horizon and not pieces_of):
                 continue
             if beat.every_time and not _time_has_come(beat, time):
                 continue
-            was_due |= bool(records.orders)
-            if pieces_of and alarms.orders:
-                for_alarms, takes_turn = self._ask(alarms, pieces_of), True
-                self.laps.end(_first_nested(alarms).index)
-            if pieces_of and records.orders and self._is_afforded:
-                for_records, takes_turn = for_records + self._ask(records, pieces_of), True
-                self.laps.end(RECORDS)
+            was_due |= bool(thinned.orders)
+            asked += [it for it in (whole, thinned)[: 1 + self._is_afforded] if pieces_of and it.orders]
             takes_turn = takes_turn or beat.is_told_at_once()
             due = beat.note(step)
-            roll += [(*due, it.indices) for it in (alarms, records) if it.orders]
-        if takes_turn:
+            roll += [(*due, it.indices) for it in (whole, thinned) if it.orders]
+        if asked or takes_turn:
+            asked.sort(key=lambda it: it.orders[0].index)  # The oldest that needs a field pays for fetching it.
+            questions = b"".join([self._ask(it, pieces_of) for it in asked]) if pieces_of else b""
             if node:
-                self._answer(node, mark, for_alarms + for_records, roll, pieces_of)
-                self.laps.end(self._alarms.orders[0].index if for_alarms and not for_records else RECORDS)
+                self._answer(node, mark, questions, roll, pieces_of)
+                self.laps.end(asked[0].orders[0].index if asked else 0)
             self._turn += 1
         if roll:
             self._is_short = not pieces_of or (was_due and not self._is_afforded)
@@ -191,8 +188,8 @@ class Recording(Duty):
         self._told, self._quiet_steps = self._turn, 0
         return True
 
-    def firm_costs(self) -> dict[int, float]:
-        return {it: self.laps.firm_s[it] for it in (*[it.index for it in self._alarms.orders], *self._timed)}
+    def costs_s(self) -> dict[int, float]:
+        return {it.index: self.laps.spent_s[it.index] for it in self._served}
 
     def miss(self, step: int) -> None:
         """Count the step of the checkpoint, which came before its turn. It is a gap, unless the gateways hold it."""
@@ -202,12 +199,17 @@ class Recording(Duty):
 
     def lacks_only(self, step: int) -> bool:
         """Whether the counts show that the solver has published every step since a record began, except one."""
-        records = [order for beat, _, it in self._groups if beat.every > 1 for order in it.orders]
+        records = [it for it in self._served if it.args.get("every", 1) > 1]
         return any([step - it.step == self.orders.published - it.born for it in records])
 
     def save(self, step: int, together: bool) -> bytes:
         beats = {key: replace(it, widest=self._widest) for key, it in self._beats.items()}
         return codec.encode(beats) if beats else b""
+
+    def _due_next(self) -> list[_Members]:
+        """Those that the next step may have to answer."""
+        due = [(whole, thinned) for beat, whole, thinned in self._groups if beat.due <= self._horizon]
+        return [it for both in due for it in both[: 1 + self._is_afforded] if it.orders]
 
     def _note_published(self, step: int) -> None:
         if self._published is not None and (gap := step - self._published) != self._stride:
@@ -229,7 +231,8 @@ class Recording(Duty):
                 return self.laps.end(int(key))
             if key and pieces_of:
                 return pieces_of(key)
-            lacks = {"left_out": pieces_of is None, "records_left_out": not self._is_afforded}
+            skipped_from = 0 if self._is_afforded else self._pace.thinned_from
+            lacks = {"left_out": pieces_of is None, "records_left_out": skipped_from}
             return {"dues": roll, "stride": self._stride, "is_short": self._is_short} | lacks
 
         asked = [(tree.EVERY_GATEWAY, 0, self._turn, _ROLL * (self.comm.rank == 0) + questions)]
@@ -240,15 +243,19 @@ class Recording(Duty):
         for name, is_nested in members.objects.items():
             key = self.objects.query_key(name)
             basis.append((key, self._finer.of(name, pieces_of(key)) if is_nested else b""))
-        if basis != members.basis:
-            by_object = dict(zip(members.objects, basis, strict=True))
-            members.questions = b"".join([self._questions(it, *by_object[it.object]) for it in members.orders])
-            members.basis = basis
+        if basis != members.basis or members.has_laps != self.laps.is_weighing:
+            members.basis, members.has_laps = basis, self.laps.is_weighing
+            by_object, questions = dict(zip(members.objects, basis, strict=True)), []
+            for _, placed in groupby(enumerate(members.orders), key=_lap_key):
+                timed = [it for _, it in placed]
+                for it in timed:
+                    questions += [self._question(*part, *by_object[it.object]) for part in parts_of(it.index, it.args)]
+                if members.has_laps:
+                    questions.append(batches.pack(0, f"{_LAP}{timed[0].index}", unattended.ROLL_PATH, Plan({})))
+            members.questions = b"".join(questions)
+        if members.has_laps:
+            self.laps.end(_first_nested(members).index)
         return members.questions
-
-    def _questions(self, order: Monitor, key: str, covering: bytes) -> bytes:
-        parts = parts_of(order.index, order.args)
-        return b"".join([self._question(*it, key, covering) for it in parts]) + _lap_of(order)
 
     def _question(self, index: int, args: dict[str, Any], key: str, covering: bytes) -> bytes:
         """Empty if it can't be planned. The gateways find the same, and say why."""
@@ -266,9 +273,10 @@ class Recording(Duty):
             return b""
 
 
-def _lap_of(order: Monitor) -> bytes:
-    """Each alarm is timed, so that the one that is too expensive is the one that is stopped."""
-    return batches.pack(0, f"{_LAP}{order.index}", unattended.ROLL_PATH, Plan({})) if order.kind == ALARM else b""
+def _lap_key(placed: tuple[int, Monitor]) -> int:
+    """Equal for monitors that are timed together. An alarm never is, since its stop is final."""
+    place, monitor = placed
+    return -monitor.index if monitor.kind == ALARM else int(_LAPS_PER_E * math.log1p(place))
 
 
 def _first_nested(members: _Members) -> Monitor:

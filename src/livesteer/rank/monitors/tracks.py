@@ -93,13 +93,13 @@ class Tracks(Duty):
             self._sweep()
         return False
 
-    def firm_costs(self) -> dict[int, float]:
+    def costs_s(self) -> dict[int, float]:
         """Tracks that are sampled together divide the work that they share by what each was expected to add."""
         costs: dict[int, float] = {}
         for sampler in self._samplers:
             guesses = {it.index: 1 + it.command.cost_us for it in sampler.orders}
-            unit = self.laps.firm_s[sampler.lap] / sum(guesses.values())
-            costs |= {index: self.laps.firm_s[index] + unit * it for index, it in guesses.items()}
+            unit = self.laps.spent_s[sampler.lap] / sum(guesses.values())
+            costs |= {index: self.laps.spent_s[index] + unit * it for index, it in guesses.items()}
         return costs
 
     def join(self, node: Node) -> None:
