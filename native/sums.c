@@ -139,8 +139,8 @@ static PyObject *end(Sums *it, PyObject *given) {
 
 static PyObject *add(Sums *it, PyObject *args) {
     long kind;
-    double cpu_s;
-    return PyArg_ParseTuple(args, "ld", &kind, &cpu_s) ? spend(it, kind, cpu_s, 0) : NULL;
+    double cpu_s, held_s = 0;
+    return PyArg_ParseTuple(args, "ld|d", &kind, &cpu_s, &held_s) ? spend(it, kind, cpu_s, held_s) : NULL;
 }
 
 static PyObject *add_quick(Sums *it, PyObject *given) {

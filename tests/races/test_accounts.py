@@ -210,6 +210,38 @@ def test_binding_for_the_sake_of_queries_is_held_to_the_budget(boot, least):
     assert least < share_of_binding(world, 20) < 0.05 and len(replies) > 100
 
 
+class Describing(Toy):
+    """It always works between `agree` and `apply`, and for 10 ms more if the library is looking."""
+
+    described = 0
+
+    def _work(self, seconds):
+        self.process.sleep(seconds)
+        self.process.cpu_s += seconds
+
+    def between_steps(self):
+        is_looking = self.steering.looking
+        self._work(0.002 + 0.01 * is_looking)
+        self.described += is_looking
+
+
+def test_the_solvers_own_work_while_looking_is_charged_and_held_to_the_budget(boot):
+    world = boot(toy=Describing, step_s=0.025, nodes=1, ranks=1, stations=1)
+    user, rank = world.user("ann").ready(), world.job.ranks[0]
+
+    async def ask():
+        while True:
+            await user.run["knobs"].query("values")
+
+    user.process.create_task(ask())
+    world.run(8)
+    described = rank.described
+    world.run(20)
+    share = 0.01 * (rank.described - described) / 20
+    assert 0.01 < share < 0.05
+    assert user.call(lambda run: run.status()).overhead == pytest.approx(share, abs=0.01)
+
+
 def test_binding_that_no_request_causes_shows_as_upkeep(boot):
     world = boot(toy=type("Eager", (Binding,), {"eager": True}), step_s=0.025, nodes=1, ranks=1, stations=1)
     share = share_of_binding(world, 20)

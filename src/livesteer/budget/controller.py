@@ -217,7 +217,9 @@ class Controller:
             rate = min(before * (1 + max(self.savings, 0.0)), most)
         return max(rate, resting / _RANGE)
 
-    def _balance(self, spent_s: float, aim: float, own_s: float, budget: float, stretch: float, flooded: bool, is_steady: bool) -> float:
+    def _balance(
+        self, spent_s: float, aim: float, own_s: float, budget: float, stretch: float, flooded: bool, is_steady: bool
+    ) -> float:
         """By how much queries may now pass their aim. They pay back what they have taken beyond it.
 
         Savings are there to spare a swell from refusals. So a flood pays those back too, once, and then has the same

@@ -197,11 +197,12 @@ class Sensor(Sums):
         self._timed_s += self._waited_s
         return self._end_without_drift(UPKEEP)
 
-    def add_effects(self, held_s: float, cpu_s: float) -> None:
+    def add_effects(self, held_s: float, cpu_s: float) -> float:
         """For the solver's response to commands, in which its collectives can't be told from its work."""
         self._commanded_s += held_s
         self._effects_s += held_s
         self.add(COMMANDS, cpu_s)
+        return held_s
 
     def note_wait(self, held_s: float, cpu_s: float) -> None:
         """For a collective. MPI spins while it waits."""

@@ -114,8 +114,7 @@ class Steering:
         It is the same on all ranks. The last step always uses them, so test `last or looking`. The other order works
         too, if the solver then sets the same layouts and fields at each look. If it may not have, the step isn't kept.
         """
-        self._boundary.presenter.is_lazy = True
-        return self._boundary.looking.tell()
+        return self._boundary.tell_looking()
 
     def mesh(
         self,

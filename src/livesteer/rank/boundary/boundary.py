@@ -25,6 +25,7 @@ from math import inf, nan
 import numpy as np
 
 from livesteer.budget import clock
+from livesteer.budget.extra_work import ExtraWork
 from livesteer.budget.monitors import MonitorsPace
 from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
@@ -40,7 +41,6 @@ from livesteer.rank.boundary.voter import Voter
 from livesteer.rank.collectives.comm import Timed
 from livesteer.rank.collectives.proposal import Proposal
 from livesteer.rank.commands.commands import NOTHING, Commands
-from livesteer.rank.commands.effects import Effects
 from livesteer.rank.commands.tentative import COMMANDS_MAX, STOPPED
 from livesteer.rank.log.opening import AttemptStart
 from livesteer.rank.monitors.early_checkpoints import Publishing
@@ -56,6 +56,7 @@ _BATCH_S = 1.0  # A batch of handlers ends once it has taken the budget of so ma
 # take no more than this share of the step.
 _AHEAD_FROM_S, _AHEAD_MAX, _AHEAD_SHARE = 0.05, 64, 0.005
 _TIMED_STEPS = 8  # The solver's proposal is timed once in so many steps that have no commands.
+_LOOKING_TIMED_STEPS = 7  # The same for its work when nothing is looking. No solver's regrids keep time with this.
 
 
 class Boundary:
@@ -93,7 +94,7 @@ class Boundary:
         self._sensor.calls.solver = self._bindings
         self.accounts = accounts = Accounts(opening.budget, self._sensor)
         self._rhythm = accounts.rhythm
-        self._effects = Effects(self._sensor)
+        self._effects = ExtraWork()
         self._voter = voter = Voter(commands, comm, writer, accounts, objects, gateways, publisher.report)
         pace = accounts.controller.orders if opening.attempt else MonitorsPace()  # A replay has no budget.
         self._duties = Duties(commands.orders, objects, comm, commands.resumed, shelf, pace, accounts.laps)
@@ -151,6 +152,16 @@ class Boundary:
         self.presenter.is_updated = False
         self._sensor.add_quick(began)
 
+    def tell_looking(self) -> bool:
+        """The solver's work from here to `apply` is timed. With no `agree` the answer is always yes, for no cause."""
+        looking = self.looking
+        self.presenter.is_lazy = True
+        if self._agreed and not looking.has_asked:
+            # What a solver adds to the bulk of its step can't be told from that step's own variation.
+            is_caused = looking.is_due and looking.work.usual_s < self._rhythm.step_s / 4
+            looking.work.begin(is_caused, not (looking.is_due or self._situation.steps % _LOOKING_TIMED_STEPS))
+        return looking.tell()
+
     def vote_first(self, step: int, proposal: Proposal, last: bool) -> bool:
         """The part of `end_step` that comes before `apply`. True if any rank has given `last`. Collective."""
         situation = self._situation
@@ -198,6 +209,7 @@ class Boundary:
         if not situation.is_chosen:
             self._proposed_words = None
         self._reduces = self._agreed
+        looked = looking.work.end() if looking.has_asked else (0.0, 0.0)
         presenter.is_deferring = looking.is_reopened and self._keeps_its_word()
         alone = not (self._agreed or self._skips) and self._vote_alone(step)
         began = clock.now_s()
@@ -214,6 +226,8 @@ class Boundary:
         self._agreed = self._voted = False
         if situation.due.answers or situation.due.frame:
             presenter.begin()
+        if looked[0]:
+            presenter.charge_looking(*looked, COMMANDS if self._commanding else UPKEEP)
         if self._is_full:  # The last boundary has had a checkpoint, perhaps.
             self._duties.complete_checkpoint(is_published=False)
         self._is_full = self._commanding or self._settled or last
@@ -420,7 +434,7 @@ class Boundary:
         began_s = clock.held_s()
         words = proposal.ask()
         self._asking_s = self._asking_s[1], clock.held_s() - began_s
-        self._effects_s = self._effects.end()
+        self._effects_s = self._sensor.add_effects(*self._effects.end())
         return words
 
     def _force_early(self) -> list[float]:
@@ -590,7 +604,7 @@ class Boundary:
         """The part of a full boundary that is in `publish`."""
         presenter = self.presenter
         presenter.words[ANSWERING] = 0
-        self._commands.add_cost(self._effects.end() + self._effects_s)
+        self._commands.add_cost(self._sensor.add_effects(*self._effects.end()) + self._effects_s)
         self._effects_s = 0.0
         self.accounts.commands_step = int(step)
         self.accounts.is_commanded |= self._commanding

@@ -13,12 +13,14 @@ from __future__ import annotations
 
 from collections.abc import Container
 
+from livesteer.budget.extra_work import ExtraWork
+
 # A rank's vote, of which the least counts. One that has nothing to set, as with no patches, is left to the others.
 STALE, REFRESHED, UNKNOWN, NOT_ASKED = -3.0, -2.0, -1.0, 0.0
 
 
 class Looking:
-    __slots__ = ("_after_false", "_after_true", "_calls", "has_asked", "is_due", "is_reopened", "was_told_no")
+    __slots__ = ("_after_false", "_after_true", "_calls", "has_asked", "is_due", "is_reopened", "was_told_no", "work")
 
     def __init__(self, calls: set[tuple[str, str]]) -> None:
         """The objects add to `calls` their name, with the field that is bound again, or with "" for their layout."""
@@ -27,6 +29,7 @@ class Looking:
         self.has_asked = False
         self.was_told_no = False
         self.is_reopened = False  # One `agree` has found that nothing is looking, and a later one that something is.
+        self.work = ExtraWork()  # that the solver does because of a true answer
         self._calls = calls
         self._after_true: set[tuple[str, str]] = set()
         self._after_false: set[tuple[str, str]] = set()

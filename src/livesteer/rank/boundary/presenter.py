@@ -206,6 +206,11 @@ class Presenter:
             before, self._binding_s = self._binding_s, self._binding_clock()
             self.sensor.add(UPKEEP, self._binding_s - before)
 
+    def charge_looking(self, held_s: float, cpu_s: float, otherwise: int) -> None:
+        """For the solver's work since `looking` was true. Its calls to bind arrays are charged apart."""
+        binding_s = self._publisher.binding_s
+        self._bound_s += self.sensor.add(self._cause(otherwise), max(cpu_s - binding_s, 0.0), held_s - binding_s)
+
     def forget_outside_time(self) -> None:
         """Such calls from a handler or a binding's function are part of the time of whatever has called that."""
         publisher = self._publisher
