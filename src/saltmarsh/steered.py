@@ -141,7 +141,7 @@ class Steered:
             self._gauges[name] = partial(self._gauge_column, name)
         self._declare_water_commands(model)
         self._declare_gauge_commands(model)
-        steering.react("ground", self._follow_bed)
+        steering.react("ground", self._follow_bed, cost_s=0.005)
         steering.on_access(self._show)
         self._show()
 

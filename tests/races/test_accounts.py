@@ -215,13 +215,9 @@ class Describing(Toy):
 
     described = 0
 
-    def _work(self, seconds):
-        self.process.sleep(seconds)
-        self.process.cpu_s += seconds
-
     def between_steps(self):
         is_looking = self.steering.looking
-        self._work(0.002 + 0.01 * is_looking)
+        self.process.cpu_s += 0.002 + 0.01 * is_looking
         self.described += is_looking
 
 
@@ -231,15 +227,17 @@ def test_the_solvers_own_work_while_looking_is_charged_and_held_to_the_budget(bo
 
     async def ask():
         while True:
-            await user.run["knobs"].query("values")
+            await user.run["row"].sum("level")
 
     user.process.create_task(ask())
     world.run(8)
-    described = rank.described
-    world.run(20)
+    described, shown = rank.described, []
+    for _ in range(20):
+        world.run(1)
+        shown.append(allowance_of(rank).share)
     share = 0.01 * (rank.described - described) / 20
     assert 0.01 < share < 0.05
-    assert user.call(lambda run: run.status()).overhead == pytest.approx(share, abs=0.01)
+    assert np.mean(shown) == pytest.approx(share, abs=0.01)
 
 
 def test_binding_that_no_request_causes_shows_as_upkeep(boot):

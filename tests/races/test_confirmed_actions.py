@@ -70,6 +70,27 @@ def test_a_handler_that_has_run_is_timed_for_every_gateway(boot, gateway, name, 
     assert cost_s * len(kept) < 0.05 * 20 + cost_s
 
 
+@pytest.mark.parametrize("cost_s", [1e-4, 0.2])
+@pytest.mark.parametrize("known", ["untimed", "declared", "timed through another gateway"])
+def test_schedules_of_a_builtin_command_keep_the_budget_whatever_its_reaction_takes(boot, known, cost_s):
+    class Reacting(Expensive):
+        def declare(self):
+            super().declare()
+            self.cost_s, declared_s = cost_s, cost_s if known == "declared" else None
+            self.steering.parameters("gate", effects=("swing",), angle=livesteer.Param(0.0))
+            self.steering.react("swing", lambda: self._spend(computing=True), cost_s=declared_s)
+
+    world = boot(toy=Reacting, gateways=3, **SMALL)
+    world.run(1)
+    if "gateway" in known:
+        done(world.user("bo", (1,)).ready(), lambda run: run["gate"].set(angle=1))
+    user, steps = world.user("ann", (0,)).ready(), range(400, 1200, 40)
+    plans = [done(user, lambda run, at=at: run.schedule("gate", "set", {"angle": at}, at_step=at)) for at in steps]
+    kept = confirmed(plans, steps)
+    assert len(kept) > 1 and cost_s * len(kept) < 0.05 * 20
+    assert (kept == list(steps)) == (cost_s < 0.2 and known != "untimed")
+
+
 def test_a_timing_says_nothing_of_a_far_larger_region(boot):
     class Dredging(Expensive):
         def declare(self):
@@ -185,6 +206,7 @@ def test_no_action_pays_for_the_reaction_to_a_series(boot, call):
         def declare(self):
             super().declare()
             self.steering.parameters("weir", effects=("react",), height=livesteer.Param(0.0))
+            self.steering.react("react", lambda: self._spend(computing=True), cost_s=1e-4)  # so that all are confirmed
 
     world = boot(toy=Tidal, **SMALL)
     user, steps = world.user("ann").ready(), range(200, 1000, 20)

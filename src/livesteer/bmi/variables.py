@@ -151,7 +151,7 @@ class Scalars:
         self._parameters = steering.parameters(name, (name,), **declared)
         self._fetched: dict[str, Any] = {}
         if variables[0].is_input:
-            steering.react(name, self.send, each_series=True)
+            steering.react(name, self.send, each_series=True, cost_s=0.001)
         else:
             self._parameters.refuse_sets()
         self.fetch()

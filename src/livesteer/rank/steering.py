@@ -226,19 +226,28 @@ class Steering:
                 self._publisher.forget(gone.key)
 
     def react(
-        self, effect: str, reaction: Callable[[], Any], per_step: int | None = None, *, each_series: bool = False
+        self,
+        effect: str,
+        reaction: Callable[[], Any],
+        per_step: int | None = None,
+        *,
+        each_series: bool = False,
+        cost_s: float | None = None,
     ) -> None:
         """Run `reaction` on all ranks straight after each command with this effect. It may run many times in a step.
 
         Series share one call of it, unless it is to run for `each_series`. `per_step` has been removed, and is refused.
+        `cost_s` is about how long it takes. Without that, schedules of its commands must be far apart until it has run.
         """
+        if cost_s is not None and not 0 <= cost_s < math.inf:
+            raise UsageError(f"a reaction's cost_s is a number of seconds, and not {cost_s!r}")
         if per_step is not None:
             raise UsageError(
                 "react no longer takes per_step: a reaction runs after each command, and the budget paces them. Delete "
                 "the argument, and make the reaction safe to repeat. If it was over 256, pass each_series=True in its "
                 "place, so that the series of earlier logs repeat as they ran"
             )
-        self._commands.react(effect, partial(self._publisher.bindings.react, reaction), each_series)
+        self._commands.react(effect, partial(self._publisher.bindings.react, reaction), each_series, cost_s)
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
         """Borrow an array that can be published with no copy.

@@ -235,8 +235,9 @@ class Commands:
         """Whether the ranks compare their model times at each boundary."""
         return self._schedules.timed
 
-    def react(self, effect: str, reaction: Callable[[], str | None], each_series: bool) -> None:
+    def react(self, effect: str, reaction: Callable[[], str | None], each_series: bool, cost_s: float | None) -> None:
         reactions = self._reactions
+        reactions.declare_cost(effect, cost_s)
         reactions.by_effect[effect], reactions.each_series[effect] = reaction, bool(each_series)
         self.habits = crc_hqx(codec.encode(sorted(reactions.each_series.items())), 0)
 
@@ -847,6 +848,9 @@ class Commands:
         (action,) = schedule.parts
         if self.pace.budget and unpriced_handlers(schedule):
             schedule = replace(schedule, parts=(replace(action, cost_us=self._timings.price_us(action)),))
+        elif self.pace.budget:  # No gateway knows which effects have reactions.
+            cost_s = sum([self._reactions.price_s(it.effects, self._comm) for it in action.of_objects if it.builtin])
+            schedule = replace(schedule, parts=(replace(action, cost_us=max(action.cost_us, int(1e6 * cost_s))),))
         first = None
         before = self.timeline.before
         if "at_time" in schedule.args or self.timed:  # All ranks must come to the same answer.
