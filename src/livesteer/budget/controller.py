@@ -49,6 +49,7 @@ _LEAP = 0.25  # of the budget: a kind of work that takes so much more than usual
 _LEAPS_S = 16.0  # A leap is remembered for about this long.
 _RESAVING = 0.15  # of its aim, with which a flood pays back the savings that it has spent
 _OWING_S = 6.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
+_REPAYING_S = 3.5  # They pay off a smaller debt over about this long, and three periods.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
 
@@ -118,6 +119,7 @@ class Controller:
     def settle(self, reading: Reading, budget: float, step_s: float = 0.0) -> None:
         """End a period. `step_s` is the usual step time."""
         before, elapsed_s, signals = self.allowance, reading.elapsed_s, reading.signals
+        was_over = sum(self.recent) > budget
         stretch = recent_s(step_s) / RECENT_S
         kept = RECENT_S / (RECENT_S + elapsed_s / stretch)
         self._shown_spent = _faded(self._shown_spent, kept, reading.spent)
@@ -152,7 +154,7 @@ class Controller:
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
         usual_aim = quick_aim
         as_before_s = self._admitted_s * elapsed_s / (self._recent_s or 1.0)
-        is_steady = 0 < reading.admitted_s < _BURST_MAX * as_before_s and not signals.flooded
+        is_steady = 0 < reading.admitted_s < _BURST_MAX * as_before_s and not (signals.flooded or was_over)
         quick_aim += self._balance(lasting.quick, quick_aim, own_s, budget, stretch, signals.flooded, is_steady)
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
@@ -236,4 +238,4 @@ class Controller:
         saved_s = max(min(self._saved_s, reserve_s) + (aim * own_s - spent_s) / stretch, -owing_s)
         self._saved_s, saved_s = min(saved_s, reserve_s), min(saved_s, most_s)
         self.savings = saved_s / most_s
-        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S / 2 + 3 * own_s / stretch), -aim / 2)
+        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (_REPAYING_S + 3 * own_s / stretch), -aim / 2)

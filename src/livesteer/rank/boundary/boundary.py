@@ -154,13 +154,15 @@ class Boundary:
 
     def tell_looking(self) -> bool:
         """The solver's work from here to `apply` is timed. With no `agree` the answer is always yes, for no cause."""
-        looking = self.looking
+        began, looking = clock.now_s(), self.looking
         self.presenter.is_lazy = True
-        if self._agreed and not looking.has_asked:
+        was_asked, is_due = looking.has_asked, looking.tell()
+        self._sensor.add_quick(began)
+        if self._agreed and not was_asked:
             # What a solver adds to the bulk of its step can't be told from that step's own variation.
-            is_caused = looking.is_due and looking.work.usual_s < self._rhythm.step_s / 4
-            looking.work.begin(is_caused, not (looking.is_due or self._situation.steps % _LOOKING_TIMED_STEPS))
-        return looking.tell()
+            is_caused = is_due and looking.work.usual_s < self._rhythm.step_s / 4
+            looking.work.begin(is_caused, not (is_due or self._situation.steps % _LOOKING_TIMED_STEPS))
+        return is_due
 
     def vote_first(self, step: int, proposal: Proposal, last: bool) -> bool:
         """The part of `end_step` that comes before `apply`. True if any rank has given `last`. Collective."""
@@ -209,10 +211,10 @@ class Boundary:
         if not situation.is_chosen:
             self._proposed_words = None
         self._reduces = self._agreed
-        looked = looking.work.end() if looking.has_asked else (0.0, 0.0)
         presenter.is_deferring = looking.is_reopened and self._keeps_its_word()
         alone = not (self._agreed or self._skips) and self._vote_alone(step)
         began = clock.now_s()
+        looked = looking.work.end() if looking.has_asked else (0.0, 0.0)
         if self._skips:
             self._skips -= 1
             presenter.words[BALLOTS] += 1

@@ -320,7 +320,8 @@ class Voter(Votes):
         if declared:
             self.compare_due = True
         if self.settled:
-            self._accounts.count(_ACCOUNTS.unpack_from(self._news, _ACCOUNTS_AT), in_step)
+            with self._sensor.aside(UPKEEP):  # It takes too long to pass for a quick call.
+                self._accounts.count(_ACCOUNTS.unpack_from(self._news, _ACCOUNTS_AT), in_step)
             if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
                 with self._sensor.aside(UPKEEP):
                     self._likeness.compare(self._parameters())
