@@ -1,14 +1,17 @@
 """Requests that are old, or about old commands."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 
+from livesteer import Unauthorized
 from livesteer.gateway import Caller
 from livesteer.log import history
 from livesteer.log.memory import MemoryStore
 from livesteer.wire import api
 from tests.races.support import acked, outcome
+from tests.races.test_expensive_commands import other_user
 
 
 @pytest.mark.parametrize("earlier", [0, 2])
@@ -25,6 +28,16 @@ def test_a_budget_that_a_paused_gateway_held_does_not_undo_a_later_one(boot, ear
     thaw()
     world.run(5)
     assert [world.roles[f"gateway{number}"].log.budget for number in range(3)] == [0.05] * 3
+
+
+def test_anybody_who_steers_may_raise_the_budget_and_only_the_owner_may_lower_it(boot):
+    world = boot(gateways=3)
+    owner, bo = world.user("ann", (0,)).ready(), other_user(world, "bo")
+    for user, budget, is_taken in [(bo, 0.01, False), (bo, 0.1, True), (owner, 0.3, True), (bo, 0.2, False)]:
+        with nullcontext() if is_taken else pytest.raises(Unauthorized, match="lower the budget"):
+            user.call(lambda run, budget=budget: run.set_budget(budget))
+    assert owner.call(lambda run: run.status()).budget == 0.3
+    owner.call(lambda run: run.set_budget(0.01))
 
 
 def test_a_budget_with_no_number_is_dropped_once_its_sender_has_gone(boot):

@@ -479,7 +479,7 @@ class Run:
         return (await self.session.insist(request, seconds(timeout, self.timeout))).outcome
 
     async def set_budget(self, budget: float, timeout: float | None = None) -> None:
-        """Set the share of step time that steering may add, such as 0.05."""
+        """Set the share of step time that steering may add, such as 0.05. Only the user `owner` may lower it."""
         if not self.can_steer:
             raise Unauthorized(f"{self.user}'s token may only watch; ask for one that may steer")
         if not isinstance(budget, int | float | np.number):

@@ -6,7 +6,9 @@ import asyncio
 from typing import TYPE_CHECKING
 
 from livesteer.gateway.caller import Caller
+from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
+from livesteer.model.monitors import OWNER
 from livesteer.wire import api
 
 if TYPE_CHECKING:
@@ -17,8 +19,9 @@ _HEARING_S = 0.02  # for the loop to read that a connection has closed
 
 
 class Budgets:
-    def __init__(self, log: CommandLog, budget_id: str) -> None:
-        self._log, self._budget_id, self._in_order = log, budget_id, asyncio.Lock()
+    def __init__(self, log: CommandLog, cluster: Cluster) -> None:
+        self._log, self._budget_id, self._in_order = log, cluster.budget_id, asyncio.Lock()
+        self._first = cluster.budget
 
     @property
     def chosen(self) -> float | None:
@@ -33,11 +36,21 @@ class Budgets:
         log = self._log
         async with self._in_order:
             if request.after is None:
-                while not await log.set_budget(request.budget, await self._number_for(caller), self._budget_id):
+                while not await self._set(caller, request.budget, await self._number_for(caller)):
                     pass
-            elif not await log.set_budget(request.budget, request.after, self._budget_id):
+            elif not await self._set(caller, request.budget, request.after):
                 return api.Outdated(request.id, log.budget_changes)
         return api.Ack(request.id, log.head)
+
+    async def _set(self, caller: Caller, budget: float, after: int) -> bool:
+        """False unless there have been `after` changes, so the budget that is checked is the one that is replaced."""
+        if caller.user != OWNER:
+            await self._log.refresh()
+            if self._log.budget_changes != after:
+                return False
+            if budget < (self.chosen or self._first):
+                raise Unauthorized(f"only the user {OWNER!r} may lower the budget, since that can stop monitors")
+        return await self._log.set_budget(budget, after, self._budget_id)
 
     async def _number_for(self, caller: Caller) -> int:
         """The count is read first. If the caller still waits after that, whatever it sends next has a higher one."""

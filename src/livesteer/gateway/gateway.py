@@ -89,7 +89,7 @@ class Gateway:
         self.subscriptions = Subscriptions(self.run_state, self.persistent, self.handle, self.counters)
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
         self._confirmed = Confirmed(log, self.run_state)
-        self._budgets = Budgets(log, cluster.budget_id)
+        self._budgets = Budgets(log, cluster)
         self.run_state.budget = self.budget
         self.gathers = Gathers(cluster, self.run_state, self.queries, self.tallies, self._confirmed, self.counters)
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
