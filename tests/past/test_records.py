@@ -331,7 +331,7 @@ def test_steps_too_short_for_any_turn_refuse_a_record_of_each_but_not_its_end():
     with World(SHAPE) as world:
         user = start(world)
         do(user, "record", "early", *PROBE)
-        user.call(lambda run: run.set_budget(0.001))
+        world.owner().call(lambda run: run.set_budget(0.001))
         world.run(2)
         do(user, "forget", "early")
         with pytest.raises(Overloaded, match="less often"):

@@ -159,7 +159,7 @@ def test_a_very_costly_effect_does_not_hold_the_next_command_up_but_cannot_be_ha
 
 def test_a_raised_budget_holds_while_an_agent_is_lost(boot):
     world = boot()
-    user = world.user("ann").ready()
+    user = world.owner()
     for budget in (0.001, 0.2, 0.01):
         user.call(lambda run, budget=budget: run.set_budget(budget))
         world.run(2)

@@ -11,13 +11,12 @@ from livesteer.log import history
 from livesteer.log.memory import MemoryStore
 from livesteer.wire import api
 from tests.races.support import acked, outcome
-from tests.races.test_expensive_commands import other_user
 
 
 @pytest.mark.parametrize("earlier", [0, 2])
 def test_a_budget_that_a_paused_gateway_held_does_not_undo_a_later_one(boot, earlier):
     world = boot(gateways=3)
-    user = world.user("ann").ready()
+    user = world.owner()
     for _ in range(earlier):
         user.call(lambda run: run.set_budget(0.05))
     world.run(3)
@@ -32,7 +31,7 @@ def test_a_budget_that_a_paused_gateway_held_does_not_undo_a_later_one(boot, ear
 
 def test_anybody_who_steers_may_raise_the_budget_and_only_the_owner_may_lower_it(boot):
     world = boot(gateways=3)
-    owner, bo = world.user("ann", (0,)).ready(), other_user(world, "bo")
+    owner, bo = world.owner((0,)), world.user("bo", (1,)).ready()
     for user, budget, is_taken in [(bo, 0.01, False), (bo, 0.1, True), (owner, 0.3, True), (bo, 0.2, False)]:
         with nullcontext() if is_taken else pytest.raises(Unauthorized, match="lower the budget"):
             user.call(lambda run, budget=budget: run.set_budget(budget))

@@ -215,6 +215,10 @@ class World(contextlib.ExitStack):
         run_states = [gateway and gateway.run_state for gateway in gateways]
         return all(it and it.mark and it.heard == it.everyone and it.attempt == self.job.attempt for it in run_states)
 
+    def owner(self, gateways: tuple[int, ...] = ()) -> User:
+        """The only user who may lower the budget."""
+        return self.user("owner", gateways, tokens.issue(self.folder, "owner", can_steer=True)).ready()
+
     def user(self, name: str, gateways: tuple[int, ...] = (), token: str = "") -> User:
         """A new client, which knows the given gateways or else all."""
         self.users.append(User(self, name, gateways or tuple(range(self.shape.gateways)), token or self.token))

@@ -43,13 +43,13 @@ _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
 _SAVING_S = 8.0  # queries that have been under their aim may use the last tenth too, for about this long
 _RESERVE = 5.0  # times those savings may be put by for slow spells of the host, which no refusal would shorten
+_STEADY = 1.5  # That reserve is lost once queries come so many times as fast as before.
 _GRACE = 1.0  # times those savings may be owed before the rate is cut, so that shared boundaries are tried first
 _PAST_GRACE = 1.25  # However small their aim is, queries may owe so many times that, or no cut would ever come.
 _LEAP = 0.25  # of the budget: a kind of work that takes so much more than usual in one period may have had a hiccup
 _LEAPS_S = 16.0  # A leap is remembered for about this long.
 _RESAVING = 0.15  # of its aim, with which a flood pays back the savings that it has spent
 _OWING_S = 6.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
-_REPAYING_S = 3.5  # They pay off a smaller debt over about this long, and three periods.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
 
@@ -154,7 +154,7 @@ class Controller:
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
         usual_aim = quick_aim
         as_before_s = self._admitted_s * elapsed_s / (self._recent_s or 1.0)
-        is_steady = 0 < reading.admitted_s < _BURST_MAX * as_before_s and not (signals.flooded or was_over)
+        is_steady = 0 < reading.admitted_s < _STEADY * as_before_s and not (signals.flooded or was_over)
         quick_aim += self._balance(lasting.quick, quick_aim, own_s, budget, stretch, signals.flooded, is_steady)
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
@@ -238,4 +238,4 @@ class Controller:
         saved_s = max(min(self._saved_s, reserve_s) + (aim * own_s - spent_s) / stretch, -owing_s)
         self._saved_s, saved_s = min(saved_s, reserve_s), min(saved_s, most_s)
         self.savings = saved_s / most_s
-        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (_REPAYING_S + 3 * own_s / stretch), -aim / 2)
+        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s / stretch), -aim / 2)

@@ -157,11 +157,11 @@ class Boundary:
         began, looking = clock.now_s(), self.looking
         self.presenter.is_lazy = True
         was_asked, is_due = looking.has_asked, looking.tell()
-        self._sensor.add_quick(began)
         if self._agreed and not was_asked:
             # What a solver adds to the bulk of its step can't be told from that step's own variation.
             is_caused = is_due and looking.work.usual_s < self._rhythm.step_s / 4
             looking.work.begin(is_caused, not (is_due or self._situation.steps % _LOOKING_TIMED_STEPS))
+        self._sensor.add_quick(began)
         return is_due
 
     def vote_first(self, step: int, proposal: Proposal, last: bool) -> bool:
