@@ -6,3 +6,64 @@ Forty people send commands to one run. In a trial with several tokens, two of th
 A `set` ended a colleague's surge, and anybody could forget anybody's map. To learn who had changed an estuary, one had to read the whole history.
 
 A week at four commands a second is 2.5 million commands. At that size `based_on` was to slow an ack by a tenth at most, and a filtered page was to take under 100 ms, with every store.
+
+## Where a conflict is decided
+
+The log's round already decides each request against the newest state, and stores refusals, so that a repeat gets its first answer. A conflict is one more such refusal, with the indices of the entries in its way.
+That is why it holds with three gateways and through crashes, with no new protocol. A gateway's own check would race with the other gateways. A check on the ranks would cost them time, and leave the command in the history.
+In the simulator, forty clients each add 1 twice while each gateway in turn is killed. With `based_on` the log holds the values 1 to 80 in order. Without it, the log begins 1, 1, 1.
+
+A command's footprint is worked out from its logged body alone (`model/footprint.py`), so logs of formats 1 to 5 need no migration. Among a solver's arguments only a region is logged as a list of four or six numbers, or as GeoJSON.
+Only a line needs more, which is the size of a coarsest cell, and its entry carries that as `margin`.
+
+## The index
+
+A write is a box in six dimensions: object, field, user, x, y and z. A name is the unit interval at its CRC-32, a parameter's is mirrored below zero, and "all fields" is an interval that covers both.
+Conflicts and all four filters are then one search, for boxes that share volume with a probe. A row holds its low ends and its negated high ends, so the test is one `<` for each column.
+
+| Option | Why not, or what it gave |
+|---|---|
+| Keep the index in the log's snapshot | A snapshot is written after every 4 MB of log, and the index has 100 MB. Not built |
+| float32 boxes, with an exact test of each candidate | Strips that only touch, at edges such as thirds, would all be candidates, and those are the writes that must never conflict. Not built |
+| A tree of boxes | Half of the searches have no region, and a plain scan of 2.5 million rows takes 23 ms. Not built |
+| Tables of 4,096 rows, where a column with few values is a byte for each row | 40 bytes for a write. **Chosen** |
+| Fetch the matching entries from the store | The store has no index, so a scattered entry takes a bisection, and on etcd a pack. Even 100 of the newest 4,000 entries took 80 to 145 ms |
+| Each gateway keeps an archive: the tables, and the bodies and outcomes in compressed pages of 32 | Any page in 6 to 37 ms, the same with both stores. A restart loads it in 0.4 to 0.6 s, where reading the log takes 129 s (SQLite) or 198 s (etcd). It takes 421 MB of disk. **Chosen** |
+
+The archive names a record of the log by its tag, which covers all earlier records. So a log that was restored or rolled back never meets another history's archive.
+It holds outcomes as they were first saved, and forks are applied as it is read.
+
+Through a real gateway on that log, the Python client got filtered pages in 6 to 39 ms, and HTTP in 40 to 44. On a gateway with no archive yet, the first page of a rare user's commands took 76 s.
+That is the price of an upgrade or a restore of a week's log. Its profile is flat: checksums, decoding and footprints each take a fifth or less.
+
+## What each change gained
+
+The figures are from `tests/log/measure_search.py`, on a shared machine. They time the log alone, with no gateway's checks and no network, so a given cost is a larger share here than a client sees.
+
+| Change | Before | After |
+|---|---|---|
+| Read the entries that the archive lacks in rising order, since the store is read ahead and never back | The newest page of one user: 80 ms | 35 ms |
+| Archive pages as soon as 64 entries are settled, and not a block at a time | The same on etcd: 64 ms, and 147 at worst | 8 ms |
+| Test the newest rows as tuples in Python, and decode a body once for the round and its record | 64 acks at once: 3.5 ms, and 6.7 with `based_on` | 3.4 and 4.5 |
+| A long search pauses for 2 ms after every 12 tables while the log has requests, where it only yielded after every 48 | Others' acks rose from 0.87 to 4.4 ms | From 0.90 to 0.97. The search itself went from 11 to 87 ms |
+
+A wrong guess: yielding to the loop once a millisecond seemed polite enough. But an ack takes about five turns of the loop, and each of them then waited for a slice.
+
+Through the blocking client, beside Saltmarsh with a short log, the median ack was 2.77, 2.91 and 3.09 ms in three runs of 1,500 commands, and 2.78, 2.97 and 3.13 with `based_on`.
+**A miss:** in a burst of 64 commands, `based_on` adds 17 µs to each, which is 22 to 32% of what the log alone takes. Each command is tested against all the earlier ones of its round.
+
+## Owners, and what is in force
+
+`log/acting.py` keeps the entries that may begin or end a schedule or a forcing, with their outcomes, in the log's state. Nothing there is marked as in force. That is worked out when it is asked, so a skip or a resume needs no repair.
+The log can't know when a series is over, since no outcome says so. A submission therefore carries the model time that its gateway has heard, and a `follow` counts as over once that has passed its last point.
+An outcome from the ranks would be exact, but would have added a kind of action to replays and resumes.
+
+Four places used to say which monitors are in force. What became of them:
+
+- `Book` now lists all four kinds from the log's entries and outcomes. `active()` reads it, as do `orders()` and tracks when no rank is left. The code that merged the stored list with the log's tail is gone.
+- `RunState.monitors_sent` is gone. A new monitor is checked against the ranks' list, the log's later entries, and the commands in this gateway's queue. So it also sees what other gateways have logged.
+  The queue must count: without it, a client that sends many records at once would have them acked and then rejected, where it should get `Overloaded`.
+- The ranks' `Monitors` stays, since the ranks must work with no gateway.
+- `RunPosition` still stores the ranks' list, but only for what the log lacks: that a monitor was stopped for its cost, and the monitors of a checkpoint that is newer than a restored log. It can go only once a stop is logged as an outcome.
+
+One thing broke on the way. A read of a track waits until the commands about its name have applied. With the log as the source, that included a `forget` which a resumed run would reach only hundreds of steps later. So it doesn't wait during a catch-up.

@@ -6,12 +6,12 @@ No I/O and no clock.
 from __future__ import annotations
 
 import math
+from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
 from livesteer.log.acting import Acting
 from livesteer.log.footprints import Footprints, Search, summary_of
-from livesteer.log.index import Index
 from livesteer.log.records import Refusal
 from livesteer.log.state import State
 from livesteer.model.entries import CANCEL, FOLLOW, Command
@@ -19,6 +19,9 @@ from livesteer.model.errors import BadRequest, Conflict, Unauthorized
 from livesteer.model.footprint import parameters_set_by
 from livesteer.model.monitors import not_for
 from livesteer.model.spec import name_in
+
+if TYPE_CHECKING:
+    from livesteer.log.index import Index
 
 ENTRIES_MAX = 16  # A conflict names so many at most.
 

@@ -8,19 +8,21 @@ Otherwise the draft is thrown away and the requests are decided again.
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import forgotten, records
 from livesteer.log.conflicts import Guard, Referee
-from livesteer.log.index import Index
 from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Decision, Gap, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.cluster import Layout, Topology
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, name_of, times_differ
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+
+if TYPE_CHECKING:
+    from livesteer.log.index import Index
 
 MESSAGE_CHARS_MAX = 2000
 CLIENT_CHARS_MAX = 256
