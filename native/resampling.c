@@ -3,6 +3,7 @@
 #include "kernels.h"
 
 enum { MEAN, MOST, LEAST, SUM };
+enum { ROWS_AHEAD = 4, BYTES_AHEAD = 2048 };
 
 /* A row of cells along one axis, cut into stretches that each lie in one cell and one element. */
 typedef struct {
@@ -62,6 +63,10 @@ static void resample_patch(const Array *array, const Stretches *axes, const Py_s
         for (Py_ssize_t j = 0; j < sides[1]; j++) {
             for (int64_t row = y.starts[j]; row < y.starts[j + 1]; row++) {
                 const char *at = (char *)array->view.buf + y.elements[row] * strides[1] + left * strides[2];
+                /* A patch's rows lie far apart, so the processor can't foresee them. */
+                const char *ahead = at + z.elements[z.starts[k]] * strides[0] + ROWS_AHEAD * strides[1];
+                for (int64_t byte = 0; byte < width * strides[2] && byte < BYTES_AHEAD; byte += 64)
+                    __builtin_prefetch(ahead + byte);
                 for (int64_t layer = z.starts[k]; layer < z.starts[k + 1]; layer++) {
                     read_line(array, at + z.elements[layer] * strides[0], line, width);
                     if (z.mixed) add_line(by_z, line, z.weights[layer], layer == z.starts[k], width);

@@ -45,6 +45,10 @@ def magnitude(values: np.ndarray, box: np.ndarray, corners: np.ndarray) -> float
         edges = np.linspace(box[0, axis], box[1, axis], size + 1)
         edges[[0, -1]] = -np.inf, np.inf
         lengths.append(np.diff(edges.clip(*corners[:, axis])))
+    if not all([it.any() for it in lengths]):
+        return 0.0
+    used = [slice(it[0], it[-1] + 1) for it in map(np.flatnonzero, lengths)]
+    values, lengths = values[tuple(used[::-1])], [it[own] for it, own in zip(lengths, used, strict=True)]
     rows, total = max(_SLAB_ELEMENTS * len(values) // values.size, 1), 0.0
     for at in range(0, len(values), rows):
         slab = np.abs(values[at : at + rows], dtype=np.float64)
@@ -203,10 +207,22 @@ class Stretched:
             for (side, axis), at in np.ndenumerate(own):
                 moved[side, axis] = grid.edges(level, axis, grid.first_from(level, axis, at))
             common = np.array([np.maximum(own[0], moved[0]), np.minimum(own[1], moved[1])])
-            box = np.reshape(self._box, (2, 3))
-            asked, written, kept = [magnitude(self._values, box, it) for it in (own, moved, common)]
-            self._misplacing[level] = asked + written - 2 * kept > NOTABLE * asked
+            misplaced = self._beyond(own, common) + self._beyond(moved, common)
+            self._misplacing[level] = misplaced > NOTABLE * self._asked
         return self._misplacing[level]
+
+    @cached_property
+    def _asked(self) -> float:
+        return magnitude(self._values, np.reshape(self._box, (2, 3)), self._clipped(self._part or self._box))
+
+    def _beyond(self, outer: np.ndarray, inner: np.ndarray) -> float:
+        """The magnitude between two boxes. It is taken a strip at a time, so that little of the array is read."""
+        box, rest, total = np.reshape(self._box, (2, 3)), outer.copy(), 0.0
+        for (side, axis), at in np.ndenumerate(inner):
+            strip = rest.copy()
+            strip[1 - side, axis] = rest[side, axis] = np.clip(at, *rest[:, axis])
+            total += magnitude(self._values, box, strip)
+        return total
 
     def _along(self, level: int, axis: int, cells: np.ndarray) -> _Overlaps:
         size, element, low = self._values.shape[-1 - axis], self._element[axis], self._box[axis]
