@@ -66,7 +66,7 @@ def test_every_client_writes_numbers_arrays_and_lines(cluster, tmp_path):
         asyncio.run(write_by_asyncio())
         for words in (["1", f"region={tmp_path}/crest.geojson"], [f"@{tmp_path}/small.npy", "where=inflow > 0"]):
             assert shell(cluster, "command", "water", "write", "inflow", *words, "how=add").returncode == 0
-        for more in ({"value": 1, "region": crest.__geo_interface__}, {"value": [[1.0]], "where": "not dry"}):
+        for more in ({"value": 1, "region": crest.__geo_interface__}, {"value": large.tolist(), "where": "not dry"}):
             assert post(cluster, path, {"field": "inflow", "how": "add"} | more)["outcome"]["status"] == "applied"
         water.write("inflow", water.gather("inflow"), how="add").wait()
         assert water.window("inflow", shape=(10, 10)).value.tolist() == [[20] * 10] + [[0] * 10] * 9

@@ -16,6 +16,7 @@ from msgspec import Meta, Struct
 
 from livesteer.client import arguments
 from livesteer.client.display import shortfall
+from livesteer.commands import WRITE
 from livesteer.front import text, websocket
 from livesteer.front.http import (
     JSON,
@@ -54,6 +55,7 @@ from livesteer.model.entries import (
     Blob,
 )
 from livesteer.model.errors import BadRequest, Incomplete, Unavailable
+from livesteer.model.params import check_array
 from livesteer.model.spec import Param
 from livesteer.views.common import FIELD, REGION
 from livesteer.wire import api, updates
@@ -300,7 +302,24 @@ async def _command(request: web.Request) -> web.StreamResponse:
     check_unshared(request, _params(request, "commands"), args)
     in_url = args.keys() & request.query.keys() - set(CommandOptions.__struct_fields__)
     untyped = {name: _untyped(request.query[name]) for name in in_url}
-    return await _submit(request, options, request.match_info["object"], request.match_info["name"], args, untyped)
+    target, name = request.match_info["object"], request.match_info["name"]
+    uploads = await _store_large_array(request, target, name, args) if _name_of(request, options) else []
+    return await _submit(request, options, target, name, args, untyped, uploads)
+
+
+async def _store_large_array(request: web.Request, target: str, name: str, args: dict[str, Any]) -> list[Blob]:
+    """Takes a built-in write's array out of `args` if no entry could hold it, as the Python client would."""
+    gateway = connection_of(request).all.gateway
+    key, spec = "values" if "values" in args or name != WRITE else "value", gateway.run_state.specs.get(target)
+    if not (isinstance(args.get(key), list) and spec and spec.traits.spatial and caller_of(request).can_steer):
+        return []
+    if name not in (WRITE, "scatter") or name not in spec.commands or not spec.commands[name].builtin:
+        return []
+    array = await asyncio.to_thread(check_array, spec, key, Param(type="array"), args[key])
+    if array.nbytes <= ENTRY_BYTES_MAX // 2:
+        return []
+    del args[key]
+    return [await gateway.blobs.put("values", array[None] if spec.is_row and array.ndim == 1 else array)]
 
 
 def _untyped(value: str) -> Any:
