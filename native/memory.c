@@ -7,6 +7,7 @@
 
 #define OUTPUT_BYTES_MIN 2048
 #define LINE_BYTES 64
+#define AHEAD_BYTES 4096
 #define SMALL_BYTES_MAX 1024 /* that allocators find at once */
 #define BLOCK_BYTES (96 << 10)
 #define SPARES_MAX 2
@@ -116,8 +117,11 @@ static void stream(char *to, const char *from, size_t size) {
 #ifdef __SSE2__
     size_t first = least(-(uintptr_t)to % LINE_BYTES, size), end = size - (size - first) % LINE_BYTES;
     memcpy(to, from, first);
-    for (size_t at = first; at < end; at += 16)
-        _mm_stream_si128((__m128i *)(to + at), _mm_loadu_si128((const __m128i *)(from + at)));
+    for (size_t line = first; line < end; line += LINE_BYTES) {
+        _mm_prefetch(from + line + AHEAD_BYTES, _MM_HINT_T1); /* The processor's own stops at each page's end. */
+        for (size_t at = line; at < line + LINE_BYTES; at += 16)
+            _mm_stream_si128((__m128i *)(to + at), _mm_loadu_si128((const __m128i *)(from + at)));
+    }
     to += end, from += end, size -= end;
 #endif
     memcpy(to, from, size);
