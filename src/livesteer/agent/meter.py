@@ -143,9 +143,11 @@ class Meter:
 
     def _hear_ranks(self) -> None:
         self._heard_at = clock.now_s()
-        step_s = self._ranks.state().step_s
+        state = self._ranks.state()
+        step_s = state.step_s
         waits = [(it.ints[outbox.CORE], it.ints[outbox.SLACK_US] / 1e6) for it in list(self._ranks.outboxes.values())]
         self._ranks_cores = frozenset([core for core, _ in waits])
         if slack := self._slack:
-            slack.hear(waits, step_s)
+            # Answering from frames takes as much as the slack varies by, so on one core it would often be felt in full.
+            slack.hear([] if self._crowded and state.regular_from else waits, step_s)
             self.spares_halos = step_s > _HALO_STEP_S_MIN and not self._crowded

@@ -21,8 +21,8 @@ _GAP_S_PER_NODE = 2e-5
 _GAP_S_LARGE = 0.01
 _GAP_S_MIN = 0.001
 _SHARED_GAP_S = 0.004
-_GAP_S_MAX = 0.125
-_FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 4  # Batches are spaced out to so many in a step.
+_GAP_S_MAX, _FRAME_GAP_S_MAX = 0.125, 0.06
+_FRAME_BATCHES, _BOUNDARY_BATCHES = 10, 4  # Batches are spaced out to so many in a step.
 _BATCH_BYTES = 1 << 20
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
 _BOUNDARY_BATCHES_MAX = 256  # So many in a step are well within what a node's board holds.
@@ -87,8 +87,16 @@ class Boarding:
         vitals = self._run_state.vitals
         gap_s = self._nodes_gap_s
         if vitals.shared:
-            gap_s = max(min(max(vitals.step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX), gap_s)
+            gap_s = max(min(max(vitals.step_s / _FRAME_BATCHES, _SHARED_GAP_S), _FRAME_GAP_S_MAX), gap_s)
         return gap_s if gap_s >= _GAP_S_MIN else 0.0
+
+    def _frame_due_at(self) -> float:
+        """On shared cores all gateways count gaps from the news of the last step, so one wake serves all of them."""
+        gap_s, stepped_at = self._frame_gap_s(), self._run_state.stepped_at
+        due_at = self._sent_at[AGENTS] + gap_s
+        if not self._run_state.vitals.shared or gap_s <= _SHARED_GAP_S or due_at < self._loop.time():
+            return due_at
+        return stepped_at + gap_s * round((due_at - stepped_at) / gap_s)
 
     def _boundary_due_at(self) -> float:
         """The first departure that has not been used. With none, batches are spread over the step.
@@ -105,7 +113,7 @@ class Boarding:
         return sent_at + max(gap_s, step_s / _BOUNDARY_BATCHES_MAX)
 
     def _time_batch(self, lane: int) -> None:
-        due_at = self._boundary_due_at() if lane == RANKS else self._sent_at[AGENTS] + self._frame_gap_s()
+        due_at = self._boundary_due_at() if lane == RANKS else self._frame_due_at()
         if due_at < self._loop.time() + _GAP_S_MIN / 2:
             self._timers[lane] = self._loop.call_soon(self._send_batch, lane)
         else:
