@@ -71,6 +71,10 @@ class Scene:
         frames.scan()
         return field(frames.frame(1, serial), name)
 
+    def copied(self):
+        """The fields whose time counts towards that of a fresh frame."""
+        return list(self.publisher._showings[KEY].costs.expected_s)
+
     @property
     def copies(self):
         """How many times over the rank's buffers would hold a field."""

@@ -216,8 +216,8 @@ def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_none_for_an_edit
     assert sum([it >= scene.water["bed"].nbytes for it in scene.writer.control.pages]) == 3 + 1
 
 
-@pytest.mark.parametrize(("levels", "copies"), [(1, 3), (2, 4)])
-def test_a_mesh_that_may_regrid_has_all_its_buffers_after_two_frames(tmp_path, levels, copies):
+@pytest.mark.parametrize("levels", [1, 2])
+def test_a_static_field_has_a_second_copy_only_once_its_mesh_regrids(tmp_path, levels):
     scene = Scene(tmp_path, cells=160, levels=levels)
     scene.water["level"] = lambda array=np.zeros(scene.shape): array
     scene.water["bed"] = np.ones(scene.shape)
@@ -226,6 +226,7 @@ def test_a_mesh_that_may_regrid_has_all_its_buffers_after_two_frames(tmp_path, l
             scene.water.set_layout(np.zeros(6), scene.lo, scene.lo + 160)
         scene.prove()
         assert field(scene.publish(lasting=True), "bed").all()
+        copies = 3 + (frames > 2 and levels > 1)
         assert frames < 2 or scene.copies == 1 + copies  # the first is the lent bed that a scene starts with
 
 

@@ -76,14 +76,14 @@ def test_the_last_copied_frame_outlasts_those_that_are_read_in_place(tmp_path):
             update(scene, level)
         assert (scene.read(lasting, "level") == lasting).all()
     assert scene.copies == 2 + 2
-    estimates = [scene.publisher.estimate_s(scene.objects, it) for it in (False, True)]
-    assert estimates[0] < estimates[1]
+    assert not scene.copied()  # Naming an array costs next to nothing, so frames never leave it out.
 
 
 @pytest.mark.parametrize("late_call", [False, True])
 def test_a_write_with_no_call_before_it_gives_no_answer_and_ends_reading_in_place(tmp_path, late_call):
     scene, level = shared_scene(tmp_path)
-    frame, cheap_s = update(scene, level), scene.publisher.estimate_s(scene.objects)
+    frame = update(scene, level)
+    assert not scene.copied()
     field(frame, "level")
     level[3:] += 1
     assert not frame.intact()
@@ -93,7 +93,7 @@ def test_a_write_with_no_call_before_it_gives_no_answer_and_ends_reading_in_plac
     level[...] = 9
     assert field(frame, "level")[:, 0, 0].tolist() == [1, 1, 1, 2, 2, 2] and frame.intact() and not frame.in_place
     assert "no call of steering.writing" in scene.frames.problem()
-    assert scene.publisher.estimate_s(scene.objects) > cheap_s
+    assert scene.copied() == ["level"]
 
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2", "?"])

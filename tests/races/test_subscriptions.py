@@ -10,7 +10,7 @@ import pytest
 
 from livesteer import BadRequest
 from livesteer.budget import lane_choice
-from livesteer.budget.sensor import Sensor
+from livesteer.rank.publishing.publisher import Publisher
 from livesteer.wire import api, tree
 from livesteer.wire.tree import FOLLOWED_S
 from tests.races.support import outcome
@@ -208,7 +208,7 @@ def test_each_step_is_kept_and_reaches_a_subscriber(boot, monkeypatch, stations)
         async for reply in user.run["row"].subscribe("sum", "level"):
             steps.append(reply.step)
 
-    monkeypatch.setattr(Sensor, "note_frame", lambda it, *_, **__: setattr(it, "frame_s", frame_s))
+    monkeypatch.setattr(Publisher, "plan_frames", lambda *_: frame_s)
     frame_s = 0.95 * lane_choice.FRAMES_SHARE * 0.05 * 0.025
     world, steps = boot(step_s=0.025, unevenness=0, stations=stations), []
     user = world.user("ann").ready()

@@ -300,6 +300,8 @@ class Agent:
                 self._ranks.board.ints[board.WANTED] += 1
                 self._ranks.board.ints[board.CALLS] += 1
                 self._ranks.note_watched()
+        elif isinstance(message, tree.Read):
+            self._ranks.note_read(message.fields, self.frames.readers)
         elif isinstance(message, tree.Stand):
             self._persistent.take(message)
         elif isinstance(message, tree.Recall):
@@ -326,7 +328,6 @@ class Agent:
             self._ranks.board.ints[board.CALLS] += 1
 
     def _take_entries(self, message: tree.Entries) -> None:
-        self._ranks.note_watched()  # Whoever steers will want to look.
         if not self._stager.stage(message.entries):  # Asking again before the next look would spin.
             self._wanted = None
             return

@@ -20,7 +20,7 @@ from livesteer.model import bits, cover
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.outlines import is_nested
 from livesteer.model.release import OURS, PROTOCOL, VERSION, Release
-from livesteer.model.spec import ObjectSpec
+from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import codec, tree
 
 _HOLDERS = count()
@@ -45,7 +45,7 @@ def _area(pieces: Any) -> int:
 class Inventory:
     """What the frames of a node share, until some rank's declarations or tables change."""
 
-    __slots__ = ("areas", "contents", "counts", "covers", "holders", "keys", "ranks", "readers", "specs")
+    __slots__ = ("areas", "contents", "counts", "covers", "holders", "keys", "lacking", "ranks", "readers", "specs")
 
     def __init__(self, frames: list[RankFrame]) -> None:
         self.contents = contents = [frame.contents for frame in frames]
@@ -56,6 +56,8 @@ class Inventory:
         self.specs: dict[str, ObjectSpec] = {spec.key: spec for spec, _ in declared}
         self.keys = {asked_as: spec.key for spec, asked_as in declared}  # Each query key maps to its object's key.
         self.holders = {key: Holders.of(spec, contents) for key, spec in self.specs.items()}
+        lacking = [pair for it in contents for pair in it.lacking.items()]
+        self.lacking = sorted({f"{name_in(key)}.{field}" for key, fields in lacking for field in fields})
         self.covers: dict[str, bytes] | None = None
         self.counts: dict[str, int] = {}
         self.areas: dict[str, int] = {}
@@ -64,8 +66,9 @@ class Inventory:
 class NodeFrame:
     """It covers the ranks whose frames could be read, which need not be all of the node's.
 
-    `in_place` is whether some of it is read in place, and will be lost when the solver next writes. If the ranks'
-    words show that nothing but values has changed, only the first rank's frame is read until a query needs another.
+    `in_place` is whether some of it is read in place, and will be lost when the solver next writes, or is left out as
+    unread. If the ranks' words show that nothing but values has changed, only the first rank's frame is read until a
+    query needs another.
     """
 
     __slots__ = (
@@ -263,9 +266,8 @@ class NodeFrames:
             inventory.covers = {asked_as: self._routing[key][1] for asked_as, key in frame.keys.items()}
             inventory.counts = {asked_as: self._routing[key][2] for asked_as, key in frame.keys.items()}
             inventory.areas = {asked_as: self._routing[key][3] for asked_as, key in frame.keys.items()}
-        return tree.Summary(
-            frame.mark, frame.ranks, inventory.covers, inventory.counts, not frame.in_place, inventory.areas
-        )
+        routing = inventory.covers, inventory.counts
+        return tree.Summary(frame.mark, frame.ranks, *routing, not frame.in_place, inventory.areas, inventory.lacking)
 
     def _route(self, frame: NodeFrame) -> None:
         routing = {}

@@ -6,6 +6,7 @@ import contextlib
 import math
 from collections import defaultdict
 from functools import lru_cache
+from itertools import product
 from pathlib import Path
 from time import monotonic
 
@@ -80,6 +81,16 @@ class NodeRanks:
     def note_watched(self) -> None:
         if self.board:
             self.board.signal(board.WATCHED_UNTIL, monotonic(), tree.WATCHED_S)
+
+    def note_read(self, fields: list[str], readers: list[RankReader]) -> None:
+        """The ranks hear at once of a field that they were not keeping."""
+        now = monotonic()
+        is_news = any([it.control.read_until(field) < now for it in readers for field in fields])
+        for reader, field in product(readers, fields):
+            reader.control.note_read(field, now + tree.WATCHED_S)
+        if self.board and is_news:
+            self.note_watched()
+            self.board.ints[board.CALLS] += 1
 
     def note_followed(self) -> None:
         if self.board:

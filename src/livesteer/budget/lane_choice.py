@@ -1,67 +1,92 @@
 """Who answers queries: the agents, from a frame at every step, or the ranks, between steps.
 
-Frames give far shorter waits, so they are kept whenever they fit. What they cost is known only while they are kept.
-So after they have proved too expensive, the ranks answer for a while before trying again, and twice as long each time.
-It is pure, and every rank holds an equal copy. See journal/frames-every-step.md.
+Frames give far shorter waits, so they are kept whenever they fit beside the load. A change of lane waits until its
+reason has lasted for a few periods. What the agents would cost is only a prediction while the ranks answer. So after
+frames have proved too expensive, the ranks answer for a while, and twice as long each time, unless the prediction
+halves. It is pure, and every rank holds an equal copy. See journal/answering-during-the-step.md.
 """
 
 from __future__ import annotations
 
-from livesteer.budget.controller import RECENT_S, Controller
+from livesteer.budget.controller import COMMANDS_FLOOR, RECENT_S, TARGET, Controller, shares_of
 from livesteer.budget.reading import Reading
 
 # Shares of the budget.
-FRAMES_SHARE = 0.5  # Frames begin if they would take no more than this.
+FRAMES_SHARE = 0.6  # Frames begin if they would take no more than this,
+_FRAMES_SHARE_MAX = 0.7  # and end if they take more than this.
 UNWATCHED_SHARE = 0.04  # For frames that nobody has asked for, so that a hung or dead run can be inspected.
-_LIGHT_SHARE = 0.2  # Queries that take the ranks less than this may fit an agent that shares their cores.
+_UNWATCHED_HYSTERESIS = 1.4
+_CROWDING_SHARE = 0.5  # An agent on the ranks' cores that takes less, with its frames, is not what uses the budget up.
 
-_HYSTERESIS = 1.4  # Frames end once they take so many times their share.
-_PATIENCE_S = 0.75  # This is over one period, so that a single slow one changes nothing.
-_REST_S_MIN = 4.0
-_REST_S_MAX = 512.0
+# A reason to begin or to end frames must last for so many periods. Each has a step or more, so one odd step is none.
+_PERIODS_TO_BEGIN, _PERIODS_TO_END = 3, 2
+_REST_S_MIN, _REST_S_MAX, _REST_PERIODS_MIN = 4.0, 512.0, 8
+_WARY_S = 120.0  # After agents have crowded the ranks, their answers are predicted to cost double for so long.
 
 
 class LaneChoice:
     def __init__(self) -> None:
         self.keeps_frames = True
-        self._crowded = False  # The agents took too much of the ranks' cores, and the load has not eased.
-        self._too_expensive_s = 0.0  # For how long frames have been.
-        self._rest_s = 0.0  # Until they may be tried again.
+        self._was_watched = False  # in the period before
+        self._doubts = 0.0  # For so many periods the other lane has seemed the right one.
+        self._rest_s = 0.0  # Frames are not tried again for so long,
+        self._rest_share = 0.0  # unless their predicted share falls to half of this, which it was as the rest began.
         self._next_rest_s = _REST_S_MIN
+        self._wary_s = 0.0  # So much is left of _WARY_S.
         self._acted_s = RECENT_S  # Since scheduled actions, which can't wait, last took more than the frames.
 
     def settle(self, reading: Reading, controller: Controller, frames_apart_s: float) -> None:
         """End a period, after the controller has."""
-        signals, budget = reading.signals, controller.allowance.budget
-        share = reading.frame_s / frames_apart_s / budget
-        self._rest_s -= reading.elapsed_s
-        self._acted_s = 0.0 if reading.actions_s > reading.spent.frames else self._acted_s + reading.elapsed_s
-        self._crowded &= controller.recent.quick > _LIGHT_SHARE * budget
+        signals, elapsed_s = reading.signals, reading.elapsed_s
+        share = reading.frame_s / frames_apart_s / controller.allowance.budget
+        was_watched, self._was_watched = self._was_watched, signals.watched
+        self._rest_s -= elapsed_s
+        self._wary_s -= elapsed_s
+        self._acted_s = 0.0 if reading.actions_s > reading.spent.frames else self._acted_s + elapsed_s
         if signals.frameless:
             self.keeps_frames = False
         elif not signals.watched:
-            self.keeps_frames = share <= UNWATCHED_SHARE * (_HYSTERESIS if self.keeps_frames else 1)
+            self.keeps_frames = share <= UNWATCHED_SHARE * (_UNWATCHED_HYSTERESIS if self.keeps_frames else 1)
+            self._doubts = 0.0
         elif self.keeps_frames:
-            self._judge(reading, controller, share)
+            self._judge_frames(reading, controller, share)
         else:
-            self.keeps_frames = share <= FRAMES_SHARE and self._rest_s <= 0 and not self._crowded
+            self._rest_share = self._rest_share or share
+            is_rested = self._rest_s <= 0 or share < self._rest_share / 2
+            would_fit = self._would_fit(reading, controller, share)
+            self._doubts = self._doubts + 1 if would_fit else 0.0
+            if is_rested and would_fit and (self._doubts >= _PERIODS_TO_BEGIN or not was_watched):
+                self.keeps_frames, self._doubts = True, 0.0
 
-    def _judge(self, reading: Reading, controller: Controller, share: float) -> None:
+    def _judge_frames(self, reading: Reading, controller: Controller, share: float) -> None:
         """The sensor leaves out what fits into the ranks' slack, so this follows that too."""
-        recent, budget = controller.recent, controller.allowance.budget
-        felt = reading.spent.frames / (reading.elapsed_s or 1.0) / budget
+        recent, budget, elapsed_s = controller.recent, controller.allowance.budget, reading.elapsed_s
+        felt = reading.spent.frames / (elapsed_s or 1.0) / budget
         share = min(share, max(felt, share / 2))
         in_lane = (recent.frames + recent.agents + recent.reports) / budget
-        crowded = reading.signals.sharing and controller.pressure > 1 and in_lane > FRAMES_SHARE
+        is_crowded = reading.signals.sharing and controller.pressure > 1 and in_lane > _CROWDING_SHARE
         is_needed = controller.orders.needs_frames_time or (self._acted_s < RECENT_S and sum(recent) > budget)
-        if share <= _HYSTERESIS * FRAMES_SHARE and not (crowded or is_needed):
-            self._too_expensive_s = max(self._too_expensive_s - reading.elapsed_s / 4, 0.0)
-            self._next_rest_s = max(self._next_rest_s - reading.elapsed_s / 4, _REST_S_MIN)
+        if share <= _FRAMES_SHARE_MAX and not (is_crowded or is_needed):
+            self._doubts = max(self._doubts - 1 / 4, 0.0)
+            self._next_rest_s = max(self._next_rest_s - elapsed_s / 4, _REST_S_MIN)
             return
-        self._too_expensive_s += reading.elapsed_s
-        if self._too_expensive_s > _PATIENCE_S or share > 1:
+        self._doubts += 1
+        if self._doubts >= _PERIODS_TO_END or share > 1:
             self.keeps_frames = False
-            self._crowded = crowded
-            self._too_expensive_s = 0.0
-            self._rest_s = self._next_rest_s
-            self._next_rest_s = min(2 * self._next_rest_s, _REST_S_MAX)
+            self._rest_s = max(self._next_rest_s, _REST_PERIODS_MIN * elapsed_s)
+            self._next_rest_s = min(2 * self._rest_s, _REST_S_MAX)
+            self._doubts = self._rest_share = 0.0
+            self._wary_s = _WARY_S * is_crowded
+
+    def _would_fit(self, reading: Reading, controller: Controller, share: float) -> bool:
+        """An agent on the ranks' cores takes about as long over answers as they do. Work that can wait is left out."""
+        if not reading.signals.sharing:  # Slack may hide a part of the frames, which is worth one trial.
+            return share <= (1 if self._next_rest_s == _REST_S_MIN else FRAMES_SHARE)
+        recent, budget = controller.recent, controller.allowance.budget
+        quick = max(recent.quick, shares_of(reading.spent, reading.elapsed_s).quick)
+        # A frame's time has the binding of the solver's arrays too.
+        fetching = controller.allowance.crowding * reading.fetch_s * reading.steps / (reading.elapsed_s or 1.0)
+        answers = max(quick - fetching, 0.0) * (2 if self._wary_s > 0 else 1)
+        others = recent.fixed - recent.frames + min(recent.commands + recent.meetings, COMMANDS_FLOOR * budget)
+        total = share * budget + answers + others
+        return share <= FRAMES_SHARE and total <= TARGET * budget and not reading.signals.short

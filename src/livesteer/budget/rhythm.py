@@ -26,7 +26,7 @@ STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
 _BALLOT_GAP_S_MAX = 0.02
 _SPARE_COPY_GAP_S = 0.5
-_FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
+_FIRST_COPIES = 2  # are made at the start, since the first may compile the solver's functions, and so is no guide
 _HYSTERESIS = 1.25
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
@@ -126,7 +126,9 @@ class Rhythm:
         self._unwanted_s = 0.0 if reading.signals.wanted else self._unwanted_s + reading.elapsed_s
         brief = step_s < _FRAME_GAP_S
         self.frame_steps = math.ceil(FRESH_S / step_s) if brief or self._unwanted_s < 1.0 else 1
-        self._lane.settle(reading, controller, FRESH_S if brief else step_s)
+        # The mean lags when steps grow shorter, and one long step stays in it for a while.
+        own_step_s = reading.elapsed_s / reading.steps if reading.steps else step_s
+        self._lane.settle(reading, controller, FRESH_S if own_step_s < _FRAME_GAP_S else own_step_s)
         self.regular = self._lane.keeps_frames
 
     def _plan_copies(self, reading: Reading, budget: float, rate: float) -> None:

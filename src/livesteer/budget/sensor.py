@@ -221,11 +221,6 @@ class Sensor(Sums):
         """A CPU clock for part of a timed call. It stands still while MPI spins."""
         return clock.cpu_s() - self._spun_s
 
-    def note_frame(self, frame_s: float, afresh: bool = False) -> None:
-        """What a fresh frame takes. One slow frame says little."""
-        usual_s = self.frame_s
-        self.frame_s = frame_s if afresh or not usual_s else usual_s + (min(frame_s, 3 * usual_s) - usual_s) / 6
-
     def note_fetch(self, fetch_s: float) -> None:
         """What getting at the solver's arrays has taken for one boundary's answers. A leap counts if it comes twice."""
         before_s, self._fetched_s = self._fetched_s, fetch_s

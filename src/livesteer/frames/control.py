@@ -1,7 +1,7 @@
 """The layout of a rank's file: a control block, then a sparse arena of buffers.
 
-The rank writes everything except the pins, RESERVED_UNTIL, SINGLE_FRAME_UNTIL and the pages of reserves. Each word
-is eight aligned bytes, so it is never seen half written.
+The rank writes everything except the pins, the fields that are read, RESERVED_UNTIL, SINGLE_FRAME_UNTIL and the pages
+of reserves. Each word is eight aligned bytes, so it is never seen half written.
 """
 
 from __future__ import annotations
@@ -24,6 +24,7 @@ FRAME_RING = 8  # a frame's row is the first from its serial onwards that no kep
 # and the step's ordinal.
 FRAME_ROW = struct.Struct("qqdqqqqqqq")
 PROBLEM_BYTES = 1024
+_READ_WORDS = 2048  # Fields share these by a hash of their names, so now and then an unread one is kept too.
 
 # Integer words.
 SIZE, SAFE, NEWEST, PROVED, HAVE, HELD_ANYWHERE, APPLIED, BALLOTS, VOTING, ENDED, FORKED = range(11)
@@ -41,7 +42,7 @@ UNTIMED = 23  # `apply` is given no time
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum
 _SIZES = [512, FRAME_RING * FRAME_ROW.size, SLOTS * 8, SLOTS * 8, SLOTS * 8, receipts.BYTES]
-_SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8, PROBLEM_BYTES]
+_SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8, PROBLEM_BYTES, _READ_WORDS * 8]
 CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536
 
 
@@ -53,7 +54,7 @@ class Control:
         if fd is not None:
             attach_file(memory, fd, 0)
         ends = np.cumsum(_SIZES).tolist()
-        words, self.ring, generations, editions, pins, rings, offsets, pages, reserves, self._problem = (
+        words, self.ring, generations, editions, pins, rings, offsets, pages, reserves, self._problem, read = (
             memory[end - size : end] for size, end in zip(_SIZES, ends, strict=True)
         )
         self.ints = words.cast("q")
@@ -66,6 +67,7 @@ class Control:
         self.offsets = offsets.cast("q")  # by slot
         self.pages = pages.cast("q")  # by slot: the bytes that have been allocated, by either side; only a hint
         self._reserves = reserves.cast("q")  # slots, plus 1
+        self._read_until = read.cast("d")  # monotonic times
 
     def move_to(self, fd: int) -> None:
         """Raises OSError if there is no room."""
@@ -82,6 +84,13 @@ class Control:
 
     def set_reserve(self, span: int, place: int, slot: int) -> None:
         self._reserves[RESERVED_SPANS.index(span) * RESERVES + place] = slot + 1
+
+    def note_read(self, field: str, until: float) -> None:
+        """For the agent. A field is named as `object.field`."""
+        self._read_until[crc32(field.encode()) % _READ_WORDS] = until
+
+    def read_until(self, field: str) -> float:
+        return self._read_until[crc32(field.encode()) % _READ_WORDS]
 
     def write_problem(self, text: str) -> None:
         data = text.encode(errors="replace")[: PROBLEM_BYTES - _PROBLEM.size]

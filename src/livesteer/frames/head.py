@@ -49,12 +49,13 @@ class ContentsIndex(Struct, array_like=True):
 
     catalogue: Block
     tables: dict[str, Block | None]
+    lacking: dict[str, tuple[str, ...]] = {}  # by key: the fields that the frame leaves out
 
 
 class Share(Struct, array_like=True, gc=False):
     """One object's data. Bounds are low and high float64s. In place of anything unusable is the reason, as text."""
 
-    fields: dict[str, Ref | str]
+    fields: dict[str, Ref | str | None]  # None if it is left out as unread
     bounds: dict[str, tuple[Any, Any]]
     values: Raw
 

@@ -20,6 +20,7 @@ import math
 import os
 from collections import defaultdict
 from contextlib import suppress
+from mmap import PAGESIZE
 from pathlib import Path
 from time import monotonic, thread_time
 from typing import Any, cast
@@ -39,6 +40,7 @@ from livesteer.frames.control import (
     RESERVES,
     SINGLE_FRAME_UNTIL,
     SLOTS,
+    STEP_S,
     Control,
     span_of,
 )
@@ -48,6 +50,7 @@ PINNED_MAX = 10  # of one size; beyond this the shortest pin is overruled, and i
 _IDLE_S_MIN = 1.0  # It doubles whenever a large buffer has to get its pages back.
 _IDLE_S_MAX = 16.0
 _IDLE_FRAMES = 32
+_SUPERSEDED_STEPS = 4
 _KINDS_MAX = 256
 _WATCH_S = 2.0  # between looks at the job's memory, which are too slow to repeat at every step
 _RECORDED_BYTES_MIN = 1 << 19  # a smaller array is copied whole as quickly
@@ -96,7 +99,8 @@ class Pool(Lender):
         self._pins = control.pins
         self.editions = control.editions
         self._arena, self._folder = Arena(fd, writable=True), folder
-        self._watch_at = self._short_until = 0.0
+        self._watch_at = self._short_until = self._swept_at = 0.0
+        self._superseded: set[tuple[int, int]] = set()  # No frame needed these slots and generations, when last swept.
         self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
         self._reserves: dict[int, list[Buffer]] = {}
         self._kinds: dict[tuple[Any, Any], tuple[tuple[int, ...], np.dtype, int, int]] = {}  # as `_weigh` found
@@ -211,16 +215,28 @@ class Pool(Lender):
             self._trimmed, self._trimmed_at = self.kept.newest, now
 
     def give_way(self, at_once: bool = False) -> None:
-        """Now and then, see whether the job needs the memory that frames hold. If so, they lose all but the pinned."""
+        """Now and then, free old copies. If the job needs the memory that frames hold, they lose all but the pinned."""
         if (now := monotonic()) < self._watch_at and not at_once:
             return
         self._watch_at = now + _WATCH_S
         free = [it for some in (*self._free.values(), *self._reserves.values()) for it in some]
         large = [it for it in free if self._control.pages[it.slot] > room.SMALL_BYTES and not self._is_pinned(it.slot)]
+        if now > max(
+            self._swept_at + _SUPERSEDED_STEPS * self._control.floats[STEP_S], self._control.floats[RESERVED_UNTIL]
+        ):
+            self._swept_at = now
+            self._free_superseded(large)
         with suppress(OSError):  # The solver may have used all its descriptors, and that must not end it.
             if large and room.is_short(self._folder, room.FOR_KEEPING):
                 self.withdraw(*large)
                 self._give_up(large)
+
+    def _free_superseded(self, buffers: list[Buffer]) -> None:
+        """Whole copies are rare, so once a newer one is proved, the older one's pages go back if they lie idle."""
+        copies = [it for it in buffers if it.first and it.kind is None and not _is_named(it, self.kept.needed)]
+        before, self._superseded = self._superseded, {(it.slot, it.generation) for it in copies}
+        self.withdraw(*(idle := [it for it in copies if (it.slot, it.generation) in before]))
+        self._give_up(idle)
 
     def _is_pinned(self, slot: int) -> bool:
         return bool(until := self._pins[slot]) and until > monotonic()
@@ -302,6 +318,7 @@ class Pool(Lender):
         if committed > len(buffer.memory):  # mapping it again costs a fault for each page, so leave some room
             buffer.memory = arena.map(buffer.offset, min(buffer.span, committed + committed // 2))
             self._loans[2 * buffer.slot] = address_of(buffer.memory)
+        buffer.memory[:committed:PAGESIZE].tobytes()  # A read maps many pages at once, and a first write only its own.
         buffer.committed, buffer.kind = committed, None
 
     def _reclaim(self, buffer: Buffer, needed: tuple[int, ...]) -> Buffer | None:

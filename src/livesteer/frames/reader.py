@@ -43,7 +43,7 @@ _NO_BOUNDS = (None, None)
 
 
 class FrameLost(Abort):
-    """The rank has reused a buffer of this frame, or written to it."""
+    """The rank has reused a buffer of this frame or written to it, or has left the field out."""
 
 
 class Contents(Struct, frozen=True, eq=False):
@@ -52,6 +52,7 @@ class Contents(Struct, frozen=True, eq=False):
     rank: int
     catalogue: tuple[bytes, ...]
     tables: dict[str, Any]
+    lacking: dict[str, tuple[str, ...]] = {}
 
 
 class RankFrame(Struct, eq=False, gc=False):
@@ -254,7 +255,7 @@ class RankReader:
                     table = _table(new, data)
                 copies[key], tables[key] = (new, data, table), table
         self._catalogue, self._tables = given.catalogue, copies
-        return Contents(self.rank, catalogue, tables)
+        return Contents(self.rank, catalogue, tables, given.lacking)
 
 
 def words_of(readers: list[RankReader]) -> list[memoryview]:
@@ -320,8 +321,8 @@ class Reads:
 def storage(frame: RankFrame, key: str, field: str, reads: Reads, listed: bool = False) -> Storage:
     """Raises FrameLost, or UsageError if the rank could not publish the field. A stack may come `listed`."""
     ref, reader = (frame.head or frame.read_head()).shares[key].fields[field], frame.reader
-    if isinstance(ref, str):
-        raise UsageError(ref)
+    if not isinstance(ref, Ref):
+        raise UsageError(ref) if ref else FrameLost
     if ref.slot != INLINE:
         if reader.generations[ref.slot] != ref.generation:
             raise FrameLost

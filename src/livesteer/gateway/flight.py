@@ -119,6 +119,7 @@ class Flight(Struct, eq=False, gc=False):
     # What `plan` has made of the request.
     items: list[Item] = []
     name: bytes = b""  # Equal queries have equal names.
+    fields: list[str] = []  # It may read these stored fields, which are named as `object.field`.
     builtin: bool = True  # True if its views can share a batch, and ranks can answer them.
     opaque: bool = False  # True if its plans can't tell what it costs.
 
@@ -174,6 +175,7 @@ class Flight(Struct, eq=False, gc=False):
         request: Any = self.request
         questions = (request,) if type(request) is api.Query else request.questions
         items: list[Item] = []
+        fields: list[str] = []
         size = 0
         builtin = True
         opaque = False
@@ -201,12 +203,15 @@ class Flight(Struct, eq=False, gc=False):
             # A field's function is the simulation's own code, and so is its own view: no plan knows what they cost.
             if not view.in_ranks:
                 items.append(Item(spec, key, path, (key, path, self.caller.user), plan))
+                if not self.path:
+                    fields += [f"{spec.name}.{name}" for name, it in spec.fields.items() if not it.derive]
                 builtin = False
                 self.needs_frame = self.slow = True
                 continue
             read = plan.args.get("field")
             region = args.get("region")
-            derived, weight = _reads(spec, plan.args)
+            stored, derived, weight = _reads(spec, plan.args)
+            fields += [f"{spec.name}.{name}" for name in stored]
             # A built-in view's cost also depends on these, which its plan may not allow for.
             options = bool(args.get("where")), region if type(region) is str else type(region)
             named = read if type(read) is str and read in spec.fields else None
@@ -219,6 +224,7 @@ class Flight(Struct, eq=False, gc=False):
             if derived and (not spec.traits.boxes or plan.reply_bytes > _LARGE_BYTES):
                 self.slow = True
         self.items = items
+        self.fields = fields
         self.awaits_turn = False
         self.name = name
         self.builtin = builtin
@@ -235,16 +241,21 @@ class Flight(Struct, eq=False, gc=False):
         return (step >= seen.step or attempt > seen.attempt > 0) and (step >= self.request.step_min or is_last)
 
 
-def _reads(spec: ObjectSpec, args: dict[str, Any]) -> tuple[tuple[str, ...], float]:
-    """The fields that a built-in view gets from the simulation's functions, and the weight of its expressions."""
+def _reads(spec: ObjectSpec, args: dict[str, Any]) -> tuple[tuple[str, ...], tuple[str, ...], float]:
+    """A built-in view's stored fields, those that the simulation's functions derive, and its expressions' weight."""
     read = args.get("field")
     listed = args.get("fields", ())
     where = args.get("where")
     if listed == () and not where:
         formula = resolve(spec, read) if type(read) is str else None
-        return (formula.calls, formula.weight) if formula else ((), 1.0)
+        return (formula.stored, formula.calls, formula.weight) if formula else ((), (), 1.0)
     texts = [read, *(spec.fields if listed is None else listed)]
     formulas = [resolve(spec, it) for it in texts if type(it) is str and it.strip()]
     if type(where) is str and (tested := condition(spec, where)):
         formulas.append(tested)
-    return tuple([name for it in formulas for name in it.calls]), sum([it.weight for it in formulas if it.program], 1.0)
+    stored = tuple([name for it in formulas for name in it.stored])
+    return (
+        stored,
+        tuple([name for it in formulas for name in it.calls]),
+        sum([it.weight for it in formulas if it.program], 1.0),
+    )

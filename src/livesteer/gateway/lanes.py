@@ -36,6 +36,7 @@ class Lanes:
         run_state = self._run_state
         mark = run_state.mark
         ended = run_state.vitals.ended
+        run_state.note_read(flight.fields, now)
         if flight.losses and flight.needs_frame:
             self._want(now)
         if flight.request.step_min >= 0 and now > self._followed_at + tree.FOLLOWED_S / 5:
@@ -47,7 +48,7 @@ class Lanes:
                 return mark
         elif run_state.vitals.paused:
             return self._while_paused(flight)
-        elif run_state.regular and flight.losses < _LOSSES_MAX and not flight.path:
+        elif run_state.regular and flight.losses < _LOSSES_MAX and not flight.path and self._has_fields(flight):
             if mark and (mark.serial <= flight.lost_serial or mark.serial == self.gone_serial):
                 return None
         elif flight.needs_frame:
@@ -56,6 +57,10 @@ class Lanes:
             return NEXT_BOUNDARY if self._is_near(flight, now) else None
         return mark if mark and flight.accepts(run_state.attempt, mark, ended and run_state.ends_with(mark)) else None
 
+    def _has_fields(self, flight: Flight) -> bool:
+        """Of the newest frame. This only saves a trip, since an agent refuses a batch that reads any other field."""
+        return self._run_state.lacking.isdisjoint(flight.fields)
+
     def _while_paused(self, flight: Flight) -> tree.Mark | None:
         """The ranks keep a frame after each batch of commands. They answer what it can't, as if it found no room."""
         run_state = self._run_state
@@ -63,7 +68,11 @@ class Lanes:
         if flight.request.step_min > run_state.step:
             return None
         is_usable = mark and mark.step == run_state.step and flight.accepts(run_state.attempt, mark, False)
-        if mark and is_usable and (flight.needs_frame or mark.serial > flight.lost_serial):
+        if (
+            mark
+            and is_usable
+            and (flight.needs_frame or (mark.serial > flight.lost_serial and self._has_fields(flight)))
+        ):
             return mark
         return None if flight.needs_frame else NEXT_BOUNDARY
 
@@ -71,7 +80,8 @@ class Lanes:
         """The newest frame that the query has not found gone. No other will come."""
         run_state = self._run_state
         lost = flight.lost_serial
-        marks = [it for it in (None if flight.path else run_state.mark, run_state.lasting, run_state.safe) if it]
+        newest = run_state.mark if self._has_fields(flight) and not flight.path else None
+        marks = [it for it in (newest, run_state.lasting, run_state.safe) if it]
         below = lost if lost in [it.serial for it in marks] else math.inf
         return next(
             (it for it in marks if it.serial < below and it.serial != self.gone_serial), marks[-1] if marks else None

@@ -119,6 +119,7 @@ class Persistent:
     def send(self) -> None:
         """Call it about once a second."""
         now, is_short = self._clock(), self.admission.is_short
+        self._run_state.note_read(list({field: None for it in self.orders for field in it.flight.fields}), now)
         if self._is_changed or (self.orders and (is_short or now > self._sent_at + tree.STANDS_S / 3)):
             stand = tree.Stand(self._gateway, self._run_state.attempt, self._next_set() if self._is_changed else None)
             stand.short, self._is_changed, self._sent_at = is_short, False, now

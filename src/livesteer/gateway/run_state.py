@@ -77,6 +77,8 @@ class RunState:
 
     def _forget_steps(self) -> None:
         self.mark: tree.Mark | None = None  # This is the newest frame.
+        self.lacking: set[str] = set()  # It has left these fields out, on some rank that can be heard.
+        self._read_at: dict[str, float] = {}  # The nodes were last told then that each of these fields is being read.
         self.lasting: tree.Mark | None = None  # This is the newest that the solver's writes don't spoil.
         self.safe: tree.Mark | None = None  # This is the newest of those that no rank will drop if the run hangs.
         self.step = -1
@@ -207,7 +209,7 @@ class RunState:
 
     def stops_at(self, mark: tree.Mark | None) -> bool:
         """Whether no later frame is to be expected, so that `last_kept` accepts this one."""
-        return self.stuck or (mark is not None and self.ends_with(mark))
+        return self.stuck or (mark is not None and self.ends_with(self.mark or mark))
 
     def spec(self, name: str) -> ObjectSpec:
         if name in self.disputed:
@@ -254,6 +256,18 @@ class RunState:
         """Queries keep coming `too_late_for` the frames of those ranks."""
         for child in self._children.current:
             child.link.send(tree.Keep(bool(child.heard & too_late_for), each_step))
+
+    def note_read(self, fields: list[str], now: float) -> None:
+        """Have fresh frames keep them. Nodes are told a few times in a lease, and again if one has missed it."""
+        read_at = self._read_at
+        for field in fields:
+            is_missed = self.regular and field in self.lacking
+            if now > read_at.get(field, -math.inf) + (1 + self.vitals.step_s if is_missed else tree.WATCHED_S / 4):
+                self._read_at = {it: at for it, at in read_at.items() if at > now - tree.WATCHED_S}
+                self._read_at |= dict.fromkeys(fields, now)
+                for child in self._children.current:
+                    child.link.send(tree.Read(fields))
+                return
 
     def take_rosters(self) -> int:
         """Returns the ranks that have come within reach by a new way."""
@@ -310,16 +324,16 @@ class RunState:
                     mark = holding.mark
                     lasts = lasts and holding.lasting
             if mark and (ranks == self.everyone or serial <= vitals.proved):
-                self.mark = mark
+                holdings = [it.holdings[serial] for it in children if serial in it.holdings]
+                self.mark, self.lacking = mark, set().union(*[it.lacking for it in holdings])
                 if ranks == self.everyone:
-                    holdings = [it.holdings[serial] for it in children if serial in it.holdings]
                     self._weigh_meshes([it for it in holdings if tree.is_one_step(it.mark, mark)], mark.step)
                     if lasts:
                         self._take_lasting(mark, now)
                 break
         if (safe := vitals.safe) and (not self.safe or safe.serial > self.safe.serial):
             if not self.mark or safe.serial > self.mark.serial:
-                self.mark = safe
+                self.mark, self.lacking = safe, set()
             self.safe = safe = self.mark if safe.serial == self.mark.serial else safe
             self._take_lasting(safe, now)
         mark = self.mark

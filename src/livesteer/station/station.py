@@ -136,8 +136,8 @@ class Station:
             self._relay.ask(link, message)
         elif isinstance(message, tree.Stand | tree.Recall):
             self._relay.stand(link, message)
-        elif isinstance(message, tree.Keep):
-            for child in [it for it in self._children.current if it.heard][:2]:
+        elif isinstance(message, tree.Keep | tree.Read):
+            for child in [it for it in self._children.current if it.heard][: 2 if type(message) is tree.Keep else None]:
                 child.link.send(message)
         elif isinstance(message, tree.Entries):
             self._feed.take(link, message)
@@ -218,7 +218,8 @@ class Station:
                     counts[key] += holding.counts[key]
             if holdings:
                 packed = {key: bits.pack(cover) for key, cover in covers.items()}
-                summaries.append(tree.Summary(holdings[0].mark, bits.pack(ranks), packed, dict(counts), lasting, areas))
+                facts = dict(counts), lasting, areas, sorted(set().union(*[it.lacking for it in holdings]))
+                summaries.append(tree.Summary(holdings[0].mark, bits.pack(ranks), packed, *facts))
         return summaries
 
     def _tell(self, message: Any) -> None:

@@ -44,6 +44,7 @@ class Holding(Struct, gc=False):
     counts: dict[str, int]
     lasting: bool
     areas: dict[str, int]
+    lacking: list[str]
 
 
 def total_areas(holdings: list[Holding]) -> dict[str, int]:
@@ -338,9 +339,8 @@ class Children:
             if summary.covers != child.covers[0]:
                 child.covers = summary.covers, {key: bits.unpack(cover) for key, cover in summary.covers.items()}
             mark = summary.mark
-            holdings[mark.serial] = Holding(
-                mark, bits.unpack_known(summary.ranks), child.covers[1], summary.counts, summary.lasting, summary.areas
-            )
+            facts = summary.counts, summary.lasting, summary.areas, summary.lacking
+            holdings[mark.serial] = Holding(mark, bits.unpack_known(summary.ranks), child.covers[1], *facts)
             if mark.serial > child.newest:
                 child.newest = mark.serial
         while len(holdings) > SUMMARIES_KEPT:

@@ -20,7 +20,7 @@ from livesteer.model.release import OURS, Release
 from livesteer.wire.past import Holdings, Parcel
 from livesteer.wire.receipts import Receipts, Rewind
 
-WATCHED_S = 60.0  # For so long after a query or a command, the ranks keep fresh frames if they can afford them.
+WATCHED_S = 60.0  # For so long after a query, the ranks keep fresh frames with its fields, if they can afford them.
 # For so long after a query that names a step, as a subscription's do, they show each step if they can.
 FOLLOWED_S = 5.0
 NODE, BOUNDARY = 0, -1  # In place of a frame's serial, these mark a question for the agent itself, or for the ranks.
@@ -152,8 +152,9 @@ class Summary(Struct, frozen=True, array_like=True):
     ranks: bytes
     covers: dict[str, bytes]  # They are listed by query key.
     counts: dict[str, int]
-    lasting: bool = False  # True if the solver's writes don't spoil the frame, on these ranks.
+    lasting: bool = False  # True if the solver's writes don't spoil the frame, and it has the unread fields too.
     areas: dict[str, int] = {}  # Each mesh whose patches must not overlap has their total area here.
+    lacking: list[str] = []  # Some rank has left out each of these fields, which are named as `object.field`.
 
 
 class Vitals(Struct, frozen=True, array_like=True):
@@ -349,6 +350,12 @@ class Keep(Message):
     each_step: bool = False  # If True, they are asked instead to show each step, for FOLLOWED_S.
 
 
+class Read(Message):
+    """Tells every node that clients are reading these fields, so that fresh frames have them for WATCHED_S."""
+
+    fields: list[str]
+
+
 class Want(Message):
     """Answered by Entries, as soon as there are any after this index. It replaces any earlier Want."""
 
@@ -487,5 +494,5 @@ Upward = (
     | Moved
     | Move
 )
-Downward = Beat | Stamp | Batch | Stand | Recall | Keep | Entries | Rewind | Settings | Moved | Denied
+Downward = Beat | Stamp | Batch | Stand | Recall | Keep | Read | Entries | Rewind | Settings | Moved | Denied
 Verdict = Granted | Page | Denied

@@ -175,7 +175,7 @@ def test_a_list_may_have_empty_slots_that_the_layout_does_not_use(tmp_path):
     patches[0] = None
     scene.water.set_layout([0] * 5, scene.lo[1:], scene.lo[1:] + 32, row=range(1, 6))
     for _ in range(2):
-        assert scene.publisher.estimate_s(scene.objects) > 0 and field(scene.publish(), "level").flat.all()
+        assert field(scene.publish(), "level").flat.all() and scene.copied() == ["level"]
         add_one(scene.water)
 
 

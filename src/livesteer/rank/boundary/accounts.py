@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from livesteer.budget import clock
 from livesteer.budget.controller import Controller
+from livesteer.budget.lane_choice import UNWATCHED_SHARE
 from livesteer.budget.laps import Laps
 from livesteer.budget.reading import Reading, Signals, Spent
 from livesteer.budget.rhythm import PERIOD_S, STARTING_PERIODS, Rhythm
@@ -18,6 +19,7 @@ from livesteer.budget.sensor import Sensor
 from livesteer.frames import board, outbox
 from livesteer.rank.commands.schedules import Pace
 from livesteer.rank.node import Node
+from livesteer.rank.publishing.publisher import Publisher
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
 _CALM = 0.7  # of the budget. While a load takes less, periods are twice as long.
@@ -29,8 +31,9 @@ class Accounts:
 
     WIDTH = 4 + Sensor.WIDTH
 
-    def __init__(self, budget: float, sensor: Sensor) -> None:
+    def __init__(self, budget: float, sensor: Sensor, publisher: Publisher) -> None:
         self.sensor = sensor
+        self._publisher = publisher
         self.controller = Controller(budget)
         self.rhythm = Rhythm()
         self.laps = Laps()
@@ -81,6 +84,8 @@ class Accounts:
         words[outbox.SLACK_US] += (int(1e6 * self.sensor.slack_s) - words[outbox.SLACK_US]) // 2
         words[outbox.CORE] = clock.core()
         self.sharers = max(words[outbox.SHARERS] / (words[outbox.CORES] or 1), 1.0)
+        free_s = UNWATCHED_SHARE * self.controller.allowance.budget * self.rhythm.step_s / self.sharers
+        self.sensor.frame_s = self._publisher.plan_frames(signals.watched, free_s)
         before_s, self._admitted_s = self._admitted_s, node.board.admitted_s()
         admitted_s = max(map(sub, self._admitted_s, before_s), default=0.0)
         # The newest budget counts, since a node whose agent is lost hears of no change.

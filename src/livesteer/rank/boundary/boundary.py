@@ -92,7 +92,7 @@ class Boundary:
 
         self._sensor: Sensor = comm.sensor
         self._sensor.calls.solver = self._bindings
-        self.accounts = accounts = Accounts(opening.budget, self._sensor)
+        self.accounts = accounts = Accounts(opening.budget, self._sensor, publisher)
         self._rhythm = accounts.rhythm
         self._effects = ExtraWork()
         self._voter = voter = Voter(commands, comm, writer, accounts, objects, gateways, publisher.report)

@@ -12,7 +12,7 @@ from typing import Any
 
 from livesteer.budget import clock
 from livesteer.budget.rhythm import STARTING_PERIODS
-from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, EXPENSIVE_FETCH_S, FRAMES, ORDERS, UPKEEP
+from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, ORDERS, UPKEEP
 from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, APPLIED, ENDED, PAUSED, PROVED, SAFE, UNTIMED
 from livesteer.frames.fence import fence
@@ -32,7 +32,7 @@ from livesteer.rank.objects.catalogue import Objects
 from livesteer.rank.publishing.publisher import Publisher
 
 _NONE, _FRESH, _LASTING = Frame
-_FIRST_FRAMES = 3  # These frames fault their pages in, which says nothing of those to come.
+_FIRST_FRAMES = 3  # These frames find everything new and cold, which says nothing of those to come.
 AT_QUERIES, AT_COMMANDS = 1, 2  # These are values of the word ANSWERING.
 
 
@@ -360,26 +360,11 @@ class Presenter:
         return pool.allocating_s - allocating_s if pool else 0.0
 
     def _note_frame(self, spent_s: float, aside_s: float) -> None:
-        """Learn what frames take. The first ones, and rare ones, find everything changed and cold, so are no guide."""
-        sensor = self.sensor
-        early = self._voter.published <= _FIRST_FRAMES or self._bindings.withheld
-        if early or (self.keeping is _LASTING and not self._rhythm.regular):
-            bound_s = self._bound_s * (self._voter.published > 1)  # Before the first, the solver was setting up.
-            sensor.note_frame(self._estimate_s(False, spent_s) + bound_s, afresh=early)
-        elif self.keeping is _FRESH:
-            sensor.note_frame(spent_s - aside_s + self._bound_s)
-        if self.keeping is _LASTING:
-            sensor.copy_s = self._estimate_s(True, spent_s) if early else spent_s + self._bound_s
-
-    def _estimate_s(self, lasting: bool, spent_s: float) -> float:
-        """What a frame would take, with the solver's functions. They are asked again, as a first call may compile."""
-        publisher = self._publisher
-        publisher.fetching_s = 0.0
-        cost_s = publisher.estimate_s(self._objects.own.values(), lasting)
-        if publisher.fetching_s <= EXPENSIVE_FETCH_S:
-            return cost_s
-        fetch_s = min(publisher.fetching_s, self.sensor.end(COPIES), spent_s)
-        return cost_s + fetch_s * (fetch_s > EXPENSIVE_FETCH_S)
+        serial = self._voter.published
+        bound_s = self._bound_s * (serial > 1)  # Before the first, the solver was setting up.
+        self._publisher.note_frame(spent_s - aside_s + bound_s, afresh=serial <= _FIRST_FRAMES)
+        if self.keeping is _LASTING or serial <= _FIRST_FRAMES:  # It may have been withheld, or not be whole.
+            self.sensor.copy_s = max(spent_s + bound_s, self._publisher.expected_s(whole=True))
 
     def _join_node(self) -> None:
         writer = self._writer

@@ -179,6 +179,10 @@ class Fielded(Steerable):
             self._publisher.fetching_s += clock.now_s() - began_s
         return values
 
+    def was_asked(self, field: str) -> bool:
+        """Whether its binding's answer is known already, since the solver last had control."""
+        return self.bound.get(field) in self._bindings.answers
+
     def may_fetch(self, size: int) -> bool:
         """Whether the frame that is being made may take so many bytes from a device. If not, it is withheld."""
         if self._bindings.frames_unpaid and not self.is_unfinished:  # A paused run has no steps to slow.

@@ -15,9 +15,9 @@ from livesteer._native import UNTIL_DROPPED
 from livesteer.budget.sensor import QUICK_S_MAX
 from livesteer.frames.head import Block, ContentsIndex, Head, Share
 from livesteer.frames.pool import Buffer
+from livesteer.frames.room import NoRoom
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
-from livesteer.model.remote import Remote
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.objects.objects import Fielded, Steerable
 from livesteer.rank.objects.parameters import Parameters
@@ -26,7 +26,8 @@ from livesteer.rank.publishing.editor import Editor
 from livesteer.rank.publishing.showing import NOTHING, Showing
 from livesteer.wire import codec
 
-_FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 2e-6, 3e9  # the last with all of a node's ranks copying at once
+_HYSTERESIS = 2
+_BARE_S = 1e-4  # A frame with no copies takes at least so long, until later ones have been timed.
 _NAMED_BYTES_PER_S = 1e6  # how fast unannounced writes are looked for
 _LENT_CHECKED_MAX = 16
 _IMMUTABLE = (float, int, bool, str, type(None))
@@ -48,8 +49,9 @@ class Publisher:
         self._contents = ContentsIndex(Block(0, 0, 0), {})
         self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
         self._revision = 0
+        self._bare_s = _BARE_S  # A frame takes so long, apart from its copied fields.
         self.may_name_lent = False  # if not, no frame names a lent array, and `writing` has nothing to do
-        self.in_place = False  # the last frame names some array in place
+        self.in_place = False  # The last frame names some array in place, or leaves out unread fields.
         self.binding_s = 0.0  # that the solver has spent on telling objects of its tables and arrays
         self.fetching_s = 0.0  # that its functions have taken to give their arrays
         self.lending_s = 0.0  # and on borrowing, releasing and announcing writes, apart from copies and checks
@@ -187,30 +189,30 @@ class Publisher:
         if self._writer:
             self._writer.control.write_problem("; ".join(self._problems.values()))
 
-    def estimate_s(self, objects: Iterable[Steerable], lasting: bool = False) -> float:
-        """About how long keeping a frame of these would take now."""
-        if not self._pool:
-            return 0.0
-        cost_s = _FRAME_S
-        for it in objects:
-            if isinstance(it, Fielded):
-                showing = self._showings[it.key]
-                for field in () if it.is_empty else it.stored:
-                    try:
-                        array = it.array(field)
-                    except UsageError:  # A frame would hold only this error.
-                        continue
-                    buffer = self._pool.find(array) if isinstance(array, np.ndarray) else None
-                    spared = buffer and not (buffer.in_place and lasting)
-                    if spared and field not in showing.distrusted and not isinstance(array, Remote):
-                        continue
-                    if isinstance(array, np.ndarray | Remote):
-                        cost_s += array.nbytes / _BYTES_PER_S
-                    else:
-                        cost_s += sum([_PATCH_S + getattr(patch, "nbytes", 0) / _BYTES_PER_S for patch in array])
-                if it.table is not showing.shown_table:  # it is copied twice here, and again by the agent
-                    cost_s += 3 * sum([column.nbytes for column in it.columns()]) / _BYTES_PER_S
-        return cost_s
+    def note_frame(self, spent_s: float, afresh: bool) -> None:
+        """Learn what a frame takes apart from its copied fields. One slow frame says little."""
+        bare_s = max(spent_s - sum([sum(it.costs.spent_s.values()) for it in self._showings.values()]), 0.0)
+        usual_s = self._bare_s
+        self._bare_s = max(bare_s, _BARE_S) if afresh else usual_s + (min(bare_s, 3 * usual_s + _BARE_S) - usual_s) / 6
+
+    def expected_s(self, whole: bool = False) -> float:
+        """What the next fresh frame will take, or a `whole` one."""
+        costs = [(showing, *pair) for showing in self._showings.values() for pair in showing.costs.expected_s.items()]
+        return self._bare_s + sum([cost_s for it, field, cost_s in costs if whole or field not in it.unread])
+
+    def plan_frames(self, is_watched: bool, free_s: float) -> float:
+        """Choose the fields of fresh frames, and say what each frame will then take.
+
+        They have all fields if that takes only `free_s`. If nobody is watching, they are of use only with all.
+        """
+        had_all, now = not any([it.unread for it in self._showings.values()]), monotonic()
+        has_all = not is_watched or self.expected_s(whole=True) <= free_s * (_HYSTERESIS if had_all else 1)
+        for key, showing in self._showings.items():
+            assert self._writer
+            name, until = self.owners[key].spec.name, self._writer.control.read_until
+            copied = () if has_all else showing.costs.expected_s
+            showing.unread = tuple([it for it in copied if until(f"{name}.{it}") < now])
+        return self.expected_s()
 
     def publish(
         self,
@@ -224,8 +226,8 @@ class Publisher:
     ) -> bool:
         """Keep a frame, and say whether there was room for it.
 
-        A `lasting` frame copies the arrays that are read in place. Any other only names them, and is lost when the
-        solver next writes to them.
+        A `lasting` frame has every field that there is room for, and copies the arrays that are read in place. Any
+        other leaves out unread fields and only names those arrays, so it is lost when the solver next writes to them.
         """
         writer = self._writer
         if not writer:
@@ -235,7 +237,7 @@ class Publisher:
                 self.may_name_lent = True
                 writer.begin(serial)
                 self.bindings.withheld = False
-                self.in_place = in_place = self._update(serial, objects, lasting)
+                self.in_place = in_place = self._update(serial, step, objects, lasting)
                 if self.bindings.withheld:
                     writer.sit_out(serial)
                     return False
@@ -247,32 +249,39 @@ class Publisher:
                 raise
             self._lack_room(error)
             return False
-        if self._problems:
+        if lasting and self._contents.lacking:
+            self._lack_room(NoRoom())
+        elif self._problems:
             self.report("room", "")
         return True
 
-    def _update(self, serial: int, objects: Iterable[Steerable], lasting: bool) -> bool:
-        """Bring the header up to date, and say whether it names any array in place."""
+    def _update(self, serial: int, step: int, objects: Iterable[Steerable], lasting: bool) -> bool:
+        """Bring the header up to date, and say whether the frame is no good for inspecting a dead run."""
         if self._declared:
             objects = list(objects)
             self._store_catalogue(serial, objects)
         in_place, showings, now = False, self._showings, monotonic()
+        lacking: dict[str, tuple[str, ...]] = {}
         for it in objects:
             if showing := showings.get(it.key):
                 if showing.stretches:
                     self._aside(showing.verify_stretches)
-                showing.update(serial, lasting)
+                showing.update(serial, step, lasting)
                 if showing.table is not self._contents.tables[it.key]:
                     self._contents.tables[it.key], self._changed = showing.table, True
                 in_place |= showing.in_place
+                if showing.lacking:
+                    lacking[it.key] = showing.lacking
             else:
                 self._head.shares[it.key].values = it.encoded or self._values(it)  # type: ignore[arg-type, attr-defined]
         if self._named.due_at <= now and self._named.suits(now, serial, self.sharers):
             self._aside(self._named.advance, now, self.sharers)
+        if lacking != self._contents.lacking:
+            self._contents.lacking, self._changed = lacking, True
         if self._changed:
             self._head.contents, self._changed = Raw(_encode(self._contents)), False
             self._revision += 1
-        return in_place
+        return in_place or bool(lacking and not lasting)
 
     def _lap_of(self, sweep: Callable[[Showing], Iterator[int]]) -> Callable[[], Iterator[int]]:
         showings = self._showings

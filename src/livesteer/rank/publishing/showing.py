@@ -1,6 +1,7 @@
 """How one mesh or point set appears in frames.
 
 A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
+A fresh frame leaves out the copied fields that nobody is reading, and their bindings are then not even asked.
 A table is left as it is until it is set. So is the copy of a static array, with which each frame compares every cell.
 
 Naming an array trusts the solver to say when it writes. That is audited. Every cell of a small static field is compared
@@ -24,10 +25,12 @@ from livesteer._native import UNTIL_DROPPED, checksum, digest, pack, same_cells
 from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import Buffer, Pool
+from livesteer.frames.room import NoRoom
 from livesteer.model.errors import UsageError
 from livesteer.model.remote import Remote
 from livesteer.rank.objects.objects import Fielded, Mesh
 from livesteer.rank.objects.sweep import STRETCH_BYTES, interior, stretch
+from livesteer.rank.publishing.costs import FieldCosts
 
 INLINE_BYTES = 1 << 14
 _SMALL_BYTES = 1 << 18
@@ -35,6 +38,7 @@ _PROBATION_FRAMES = 3  # A call of `writing` that is missing or late is usually 
 NOTHING = Raw(msgpack.encode(None))
 _THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
 _AUDITED_EDITS = 17  # a prime, so that fields which are edited in turn all come up
+_NO_ROOM = "step {} was kept without {}, since the job is too near its memory limit"
 _to_bytes = np.ndarray.tobytes  # some subclasses refuse their own
 
 
@@ -66,10 +70,15 @@ class Showing:
     def __init__(self, owner: Fielded, pool: Pool, report: Callable[[str, str], None]) -> None:
         self.share, self.table = Share({}, {}, NOTHING), Block(0, 0, 0)
         self.in_place = False
+        self.costs = FieldCosts(pool)
+        self.unread: tuple[str, ...] = ()  # The publisher chooses these, which fresh frames leave out.
+        self.lacking: tuple[str, ...] = ()  # The last frame has left these out, as unread or for want of memory.
         self.distrusted: set[str] = set()
         self.shown_table: Any = None
         self._owner, self._pool, self._report = owner, pool, report
         self._fields: tuple[str, ...] = ()  # none, if the table is empty
+        self._cheap: dict[str, None] = {}  # These fields are small, or are named where they lie.
+        self._refs: dict[str, Ref | str | None] = {}  # Each is as the last frame that had its field.
         self._held: dict[str, Buffer] = {}  # copies of static fields, and under "" that of the table
         self._samples: dict[str, Sample] = {}
         self._rows = b""  # to sample
@@ -85,42 +94,42 @@ class Showing:
             False  # True once fields on a device have been checked, which may be before any frame has them.
         )
 
-    def update(self, serial: int, lasting: bool) -> None:
+    def update(self, serial: int, step: int, lasting: bool) -> None:
         """Bring it up to date for a frame. Raises OSError if there is no room.
 
         A field that can't be read raises UsageError in the object's first frame. Later, clients get the error instead.
         """
-        owner, fields, lent = self._owner, self.share.fields, self._pool.lent
+        owner, costs = self._owner, self.costs
+        costs.spent_s.clear()
         if not self._fields and owner.table is self.shown_table:
             return
-        arrays = owner.arrays() if owner.table is self.shown_table or not owner.is_empty else {}
+        self.lacking = () if lasting else self.unread
+        arrays = self._read() if owner.table is self.shown_table or not owner.is_empty else {}
         if self._unreadable or UsageError in map(type, arrays.values()):
             self._note_unreadable(arrays)
-        if owner.has_remote and not self._fetch(arrays):
+        if owner.has_remote and not self._may_fetch(arrays):
             return
         self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
             self.verify(None, self._thorough)
         if owner.table is not self.shown_table:
             self._store_table(serial)
-        if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
-            owner.unchanged -= self._copies.keys()
         self.in_place = False
         for field, array in arrays.items():
-            if field in self._copies:
-                if field in owner.unchanged and self._is_as_copied(field, array):
-                    continue
-                owner.unchanged.discard(field)
-                self._hold(field, None)
-            elif field in owner.unchanged:
-                continue
-            buffer = lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
-            if buffer and field not in self.distrusted and not (lasting and self._may_change(buffer)):
-                fields[field] = self._name(field, array, buffer, serial)
-            elif type(array) is np.ndarray and array.nbytes <= INLINE_BYTES:
-                fields[field] = _inline(array)
-            else:
-                fields[field] = self._copy(field, array, serial)
+            try:
+                self._show(field, array, serial, lasting)
+            except NoRoom:
+                if not lasting:
+                    raise
+                self.lacking += (field,)
+        if lasting and self.lacking and len(self.lacking) + len(self._cheap) >= len(arrays):
+            raise NoRoom  # None of the copies has fitted.
+        self.share.fields = self._refs
+        if self.lacking:
+            names = ", ".join([f"{owner.spec.name}.{it}" for it in self.lacking]) if lasting else ""
+            self.share.fields = self._refs | dict.fromkeys(
+                self.lacking, _NO_ROOM.format(step, names) if names else None
+            )
         if owner.bounds or self.share.bounds:
             self.share.bounds = shown = {}
             for field, (low, high) in owner.bounds.items():
@@ -185,22 +194,56 @@ class Showing:
 
     def close(self) -> None:
         self._fields, self._copies, self.stretches = (), {}, []
-        self.share.fields.clear()  # a sweep may be suspended in any of them
+        self._refs.clear()  # a sweep may be suspended in any of them
         while self._held:
             self._pool.drop(self._held.popitem()[1])
         for field in self._owner.stored:
             for verb in ("reads", "writes", "bounds"):
                 self._report(f"{self._owner.key} {verb} {field}", "")
 
-    def _fetch(self, arrays: dict[str, Any]) -> bool:
-        """Bring each `Remote` to the host, if the frame may. So is a static one, since it can't be audited."""
+    def _read(self) -> dict[str, Any]:
+        """The fields that are being read come first, in case there is no room for all."""
+        arrays = self._owner.arrays(self._cheap)
+        if len(arrays) + len(self.lacking) < len(self._owner.stored):
+            for field in sorted(self._owner.stored, key=self.unread.__contains__):
+                if field not in arrays and field not in self.lacking:
+                    arrays |= self.costs.read(self._owner, field)
+        return arrays
+
+    def _may_fetch(self, arrays: dict[str, Any]) -> bool:
+        """Whether each `Remote` may be brought to the host. A static one is too, since it can't be audited."""
         remote = {field: it for field, it in arrays.items() if isinstance(it, Remote)}
         self._was_read = True
-        if not self._owner.may_fetch(sum([it.nbytes for it in remote.values() if it.whole is None])):
-            return False
         self.distrusted.update(remote)
-        arrays.update({field: it.fetch() for field, it in remote.items()})
-        return True
+        for field, it in remote.items():
+            self.costs.guess(field, it.nbytes)
+        return self._owner.may_fetch(sum([it.nbytes for it in remote.values() if it.whole is None]))
+
+    def _show(self, field: str, array: Any, serial: int, lasting: bool) -> None:
+        owner, costs, lent = self._owner, self.costs, self._pool.lent
+        if field in owner.unchanged and field not in self._copies:
+            return
+        buffer = None if field in self.distrusted else lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
+        if buffer and not (lasting and self._may_change(buffer)):
+            self._hold(field, None)
+            self._refs[field] = self._name(field, array, buffer, serial)
+        elif type(array) is np.ndarray and array.nbytes <= INLINE_BYTES:
+            self._hold(field, None)
+            self._refs[field] = _inline(array)
+        else:
+            costs.timed(field, self._copy_unless_same, field, array, serial)
+            if not buffer and not (isinstance(owner, Mesh) and type(array) is list and _is_small(owner, field)):
+                self._cheap.pop(field, None)
+                return costs.learn(field)
+        if field not in self._cheap:
+            self._cheap[field] = None
+            costs.expected_s.pop(field, None)
+
+    def _copy_unless_same(self, field: str, array: Any, serial: int) -> None:
+        if field in self._copies and field in self._owner.unchanged and self._is_as_copied(field, array):
+            return
+        self._hold(field, None)
+        self._refs[field] = self._copy(field, array.fetch() if isinstance(array, Remote) else array, serial)
 
     def _note_unreadable(self, arrays: dict[str, Any]) -> None:
         """Move the errors from `arrays` into `share`, and report those that have come or gone."""
@@ -208,14 +251,14 @@ class Showing:
         errors = {field: it for field, it in arrays.items() if type(it) is UsageError}
         if errors and not (self._frames or self._was_read):
             raise next(iter(errors.values()))
-        for field in self._unreadable - errors.keys():
+        for field in self._unreadable.difference(errors, self.lacking):
             self._report(f"{owner.key} reads {field}", "")
         for field, error in errors.items():
             del arrays[field]
             owner.unchanged.discard(field)
-            self.share.fields[field] = str(error)
+            self._refs[field] = str(error)
             self._report(f"{owner.key} reads {field}", str(error))
-        self._unreadable = set(errors)
+        self._unreadable = self._unreadable.intersection(self.lacking).union(errors)
 
     def _may_change(self, buffer: Buffer) -> bool:
         return buffer.in_place or (not buffer.first and self._owner.is_unfinished)
@@ -294,7 +337,8 @@ class Showing:
         return False
 
     def _hold(self, name: str, buffer: Buffer | None) -> None:
-        self._copies.pop(name, None)
+        if self._copies.pop(name, None) is not None:
+            self._owner.unchanged.discard(name)
         if old := self._held.pop(name, None):
             self._pool.drop(old)
         if buffer:
@@ -313,7 +357,9 @@ class Showing:
         self.shown_table, self._fields = owner.table, tuple(owner.stored) if len(columns[0]) else ()
         self._rows = owner.sampled_rows()
         if not self._fields:
-            self.share.fields.clear()
+            self.lacking = ()
+            self._refs.clear()
+            self.costs.expected_s.clear()
 
     def _sample(self, field: str, array: np.ndarray, buffer: Buffer) -> tuple[bytes, Any, int]:
         found = checksum(array, self._rows, self._ghosts[field], buffer.generation)
@@ -326,7 +372,7 @@ class Showing:
 
     def _note_stretch(self, field: str, number: int) -> int:
         """Returns its cost, or 0 if there is no such stretch."""
-        ref = self.share.fields.get(field)
+        ref = self._refs.get(field)
         if not isinstance(ref, Ref) or not (ref.lent or ref.sample):
             return 0
         array = self._owner.array(field)
@@ -366,6 +412,10 @@ class Showing:
         except UsageError as error:
             return str(error)
         return None if bounds is None else bounds.tobytes()
+
+
+def _is_small(mesh: Mesh, field: str) -> bool:
+    return mesh.packing(field)[1] * mesh.dtypes[field].itemsize <= INLINE_BYTES
 
 
 def _inline(array: np.ndarray) -> Ref:
