@@ -133,4 +133,32 @@ These are one rank's CPU times with 10,240 patches on two levels, as the best an
 A crossing is let pass only if the outline that it cuts off is at most six times its link, so all of that part is within three links of the link. That is a bound which the manual states, and the test holds.
 It also covers the strip on cells 30 times as long as wide, whose two holes were within that distance. To count those too would make ordinary corners `partial`, since any corner can cut a link.
 
-The test covers fields on cells. For a field on faces or vertices, links between two levels are not tested. On an unstructured mesh the neighbours are still estimated, and the test's cells are only mildly distorted.
+That test covers fields on cells. On an unstructured mesh the neighbours are still estimated, and the test's cells are only mildly distorted.
+
+## Faces, vertices and the cost of looking
+
+For a field on faces, a hole between two levels was not found. One rule now serves every association: each half of a cell has one value, and two values are neighbours if their halves face each other across a patch's edge.
+A gap at a face or vertex also counts for the cells on both its sides, since either may be the one that is shown.
+`tests/commands/test_write.py` draws 500 thin strips across seams for each association, nested or not. The old rule failed on both kinds of face. It passed on vertices, which I had not expected.
+
+Since [a levee can now be a line](one-write.md), which needs no check, I looked again for a rule that is cheaper.
+
+| Rule | Outcome |
+|---|---|
+| Each rank judges alone, and takes every patch's edge for a seam | Not built. The outcome would depend on how the solver cuts its patches, which can stop a resume |
+| Each level is judged by itself, covered or not | Not built. A sound levee within a nested mesh's fine patches would be `partial` |
+| Any polygon that is narrower than a cell is `partial` | Not built, for the same reason as before |
+| **A gateway spares the ranks the search if the polygon is nowhere narrower than a coarsest cell** | Chosen. No link is longer than that, so the outcome is the same |
+
+The gateway cuts half a cell off the shape with Shapely, grows it back with mitred corners, and sees whether it is whole and has as many rings. That replaces its own search for gaps in polygons, and also spares nested meshes their survey.
+A polygon with over 256 edges is left to the ranks, even on a mesh of one level, where the gateway used to search.
+
+| One rank's CPU time with 10,240 patches, best and worst of seven | Before | Now | Collectives |
+|---|---|---|---|
+| A strip of 50 by 4 cells | 9 to 23 ms | 2.5 to 3.3 ms | None now |
+| 700 by 4 | 28 to 33 ms | 19 to 22 ms | None now |
+| 50 by 0.5 | 12 to 14 ms | 11 to 26 ms | As before |
+| 700 by 0.5 | 52 to 58 ms | 51 to 59 ms | As before |
+| A line of 50, and of 700 | | 1.7 to 2.5 ms, and 4.2 to 4.8 ms | None |
+
+So a polygon that really is thin costs what it did. The gateway takes 1.2 ms for such a strip, and 4 ms for a jagged coast of 250 corners, where it took 0.9 and 1.8 ms.
