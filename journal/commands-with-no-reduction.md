@@ -1,6 +1,6 @@
 # Commands with no reduction
 
-Vouching has since been [removed](vouching-removed.md).
+Vouching has since been [removed](vouching-removed.md), and commands now [ride the solver's reduction](riding-the-reduction.md).
 
 **The problem.** On four real machines with 128 ranks, four commands a second took [about 2% of the step](budget-on-real-links.md), and 3.1% in a later run. Each took a reduction, which lasts milliseconds there.
 
