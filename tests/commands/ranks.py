@@ -9,6 +9,7 @@ from msgspec.structs import replace
 import livesteer
 from livesteer import commands
 from livesteer.commands import reach
+from livesteer.compat.rules import rules_of
 from livesteer.model.entries import FORMAT, GROUP, Command
 from livesteer.wire import codec
 from tests.views.meshes import carried
@@ -64,7 +65,7 @@ class Ranks:
             applier = self._steerings[rank]._commands._applier
             with applier._bindings:
                 applier.doubt_bindings()
-                result = applier.run(codec.decoder(Command).decode(body), (), rules)
+                result = applier.run(codec.decoder(Command).decode(body), (), rules_of(rules))
             self._steerings[rank]._commands.failures.raise_held()
             return result
 

@@ -3,12 +3,11 @@
 from __future__ import annotations
 
 import asyncio
-import math
 
 import pytest
 
 import livesteer
-from livesteer.rank.commands import commands
+from livesteer.compat.rules import CURRENT
 from tests.races.support import steer
 from tests.races.test_resumes import resume_to
 from tests.races.test_schedules import Timed, done, run_to
@@ -162,7 +161,7 @@ def test_a_reaction_can_run_for_each_series_as_it_did_with_a_large_per_step(boot
 @pytest.mark.parametrize("plan", ["none", "series", "series of format 5", "dense schedule", "two at a step"])
 def test_a_reaction_runs_once_for_each_command_and_alike_in_a_replay(boot, monkeypatch, plan):
     if plan == "series of format 5":
-        monkeypatch.setattr(commands, "OWN_CLOCKS_FORMAT", math.inf)
+        monkeypatch.setattr(CURRENT, "series_name_reactions", False)
     world = boot(toy=Forced)
     user = world.user("ann").ready()
     steer(user, "sea", "set", inflow=1)  # so that it is known to be cheap

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import livesteer
-from livesteer.rank.commands import plans
+from livesteer.compat.rules import CURRENT
 from tests.races.test_drift import APART
 from tests.races.test_schedules import done
 from tests.simulator.toy import Toy
@@ -72,7 +72,7 @@ def test_each_rank_has_the_value_of_its_own_time_and_all_have_the_same_effects(b
 @pytest.mark.parametrize("parted_from", [math.inf, 0, 320])
 def test_ranks_that_meet_have_the_values_and_effects_of_the_least_time(boot, monkeypatch, parted_from, cause):
     if cause == "format 5":
-        monkeypatch.setattr(plans, "OWN_CLOCKS_FORMAT", math.inf)
+        monkeypatch.setattr(CURRENT, "series_by_own_clocks", False)
     world, _, _ = following(boot, parted_from=parted_from, agrees_at=range(1000 * (cause == "agree")))
     go_to(world, 900)
     for values, effects in (both := felt(world.job)):

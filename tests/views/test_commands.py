@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from livesteer import commands
 from livesteer.commands import handlers
+from livesteer.compat.rules import CURRENT
 from livesteer.model import params
-from livesteer.model.entries import FORMAT, Blob
+from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import interior
@@ -20,7 +21,7 @@ from tests.views.meshes import Cloud, Mesh, carried
 
 
 class Target(dict):
-    rules = FORMAT
+    rules = CURRENT
 
     def __init__(self, spec, part):
         self.spec, self._part, self.edited = spec, part, []

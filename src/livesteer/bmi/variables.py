@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from livesteer.bmi.calls import filled, optional
 from livesteer.bmi.grids import TYPES, Grid
-from livesteer.model.entries import WHOLE_FORMAT
+from livesteer.compat.rules import rules_of
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, Param
 from livesteer.rank.steering import Steering
@@ -44,7 +44,7 @@ def unit_from(model: Any, function: str, *arguments: Any) -> str:
 def _has_new_rules(steering: Steering) -> bool:
     """Of the running command or series. One of an earlier format must be repeated as it ran."""
     plan = steering._commands._plans.held.get(steering.index)
-    return (plan.command.format if plan else steering.log_format) >= WHOLE_FORMAT
+    return rules_of(plan.command.format if plan else steering.log_format).accounts_for_cells
 
 
 def _dtype_of(model: Any, name: str) -> np.dtype:

@@ -21,7 +21,6 @@ from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, MIN, SAMPLE, Stretched
 from livesteer.commands.saved import SavedPatches, Taken
 from livesteer.commands.values import ADD, CHANGES, SET, Target, Write, adds_plainly, put
-from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout
 from livesteer.model.region import Line, Region
@@ -113,7 +112,7 @@ def _stage_cells(
 def _sums_first(write: Write) -> bool:
     """Patches that have values at one place may keep them in one memory. So all sums are made before any is stored."""
     spec, rules = write.target.spec, write.target.rules
-    return write.how == ADD and (spec.nested or stagger_of(spec, write.field) > 0) and rules >= WHOLE_FORMAT
+    return write.how == ADD and (spec.nested or stagger_of(spec, write.field) > 0) and rules.accounts_for_cells
 
 
 def _find(write: Write, region: Region, finder: Callable[..., Any] = blocks) -> list[PatchCells]:
@@ -181,16 +180,16 @@ def _stage_array(
         mask = Stretched(grid, known.reshape(values.shape), box)
         found = mask.lay_over(array.lay_over(_find(write, region)))
         return _stage_known(write, found, partial(_take_known, array, mask, resample))
-    if resample in EXTREMES and (target.rules >= EXACT_FORMAT or (region.is_box and extent is None)):
+    if resample in EXTREMES and (target.rules.reaches_thin_regions or (region.is_box and extent is None)):
         return _stage_extremes(write, region, array, resample, fills_region=extent is None)
     found = _find(write, region)
     if resample == CELLS:
         array.check_one_each()
         return _stage_cells(write, found, array.one_each)
     if resample == SAMPLE:
-        return _stage_cells(write, found, partial(array.sample, forgives_rounding=target.rules > 2))
+        return _stage_cells(write, found, partial(array.sample, forgives_rounding=target.rules.forgives_rounding))
     is_whole = region.is_box and (extent is None or array.lies_in(region))
-    is_checked = resample == MEAN and write.keeps_integral and (is_whole or target.rules >= WHOLE_FORMAT)
+    is_checked = resample == MEAN and write.keeps_integral and (is_whole or target.rules.accounts_for_cells)
     if is_checked and region.is_box and not is_whole:  # One that holds no centre has missed.
         is_checked = any(np.diff(grid.span(region.bounds, it), axis=0).all() for it in range(len(grid.scales)))
     if is_checked and region.is_box:

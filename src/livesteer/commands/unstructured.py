@@ -16,7 +16,6 @@ from livesteer.commands.outlines import Outline
 from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import EXTREMES, MAX, MEAN, MIN, NOTABLE, SAMPLE, elements_at, magnitude
 from livesteer.commands.values import SET, Target, Write
-from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.topology import Topology, matches
@@ -69,10 +68,10 @@ def write_values(
     array, walls = _Raster(values, extent.reshape(2, 2), radians), np.reshape(target.spec.domain, (2, 2))
     box = array.box.clip(*walls)
     is_whole = region.is_box and bool((np.reshape(region.bounds, (2, 2)).clip(*walls) == box).all())
-    if resample in EXTREMES and (is_whole or target.rules >= EXACT_FORMAT):
+    if resample in EXTREMES and (is_whole or target.rules.reaches_thin_regions):
         return _stage_extremes(write, array, resample, None if is_whole else region)
     write.fall_short(_gaps(target, field, region))
-    if resample == MEAN and write.keeps_integral and (is_whole or target.rules >= WHOLE_FORMAT):
+    if resample == MEAN and write.keeps_integral and (is_whole or target.rules.accounts_for_cells):
         if not region.is_box:
             write.fall_short(_across_polygon(topology, array, region, walls))
         elif (np.reshape(region.bounds, (2, 2)).clip(*walls) != walls).any():
@@ -96,7 +95,7 @@ def _gaps(target: Target, field: str, region: Region) -> Shortfall | None:
     A rank may lack a cell's neighbours, so the centre's mirror images beyond the cell's edges stand for theirs.
     """
     topology, (low, high) = target.topology, np.reshape(region.bounds, (2, 2))
-    if target.rules < EXACT_FORMAT or not len(topology.connectivity):
+    if not target.rules.reaches_thin_regions or not len(topology.connectivity):
         return None
     reach = 2 * topology.runs().radius  # No link is longer, and one may end beyond this rank's cells.
     if not topology.meets(*(low - reach), *(high + reach)):

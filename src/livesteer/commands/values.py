@@ -9,6 +9,7 @@ from typing import Any, Protocol
 
 import numpy as np
 
+from livesteer.compat.rules import Rules
 from livesteer.model.expressions import resolve
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import Field, ObjectSpec
@@ -22,7 +23,7 @@ _TINY = 1e-30  # Near zero, floats are no closer together than they are here.
 
 class Target(Protocol):
     spec: ObjectSpec
-    rules: int  # the log format of the command
+    rules: Rules  # of the command's log format
 
     layout: Any  # of a mesh
     topology: Any  # of an unstructured one

@@ -29,8 +29,6 @@ from livesteer.model.shortfall import Shortfall
 # 5 changed what some commands do, so that no write is dropped or doubled, and a failed handler's writes are put back.
 # 6 records where a lone log lives, and makes thin writes and gathers that are put back exact.
 FORMAT = 6
-WHOLE_FORMAT = 5  # Commands of earlier formats keep the faults that they ran with.
-EXACT_FORMAT = 6  # So do those before this one, in thin writes, gathers that are put back and edits through a setter.
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
 SCHEDULES_MAX = 1000  # whose actions have yet to run

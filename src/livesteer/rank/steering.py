@@ -21,7 +21,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of_values
 from livesteer.rank.boundary.boundary import Boundary
-from livesteer.rank.collectives.comm import Communicator, Timed, release
+from livesteer.rank.collectives.comm import Communicator, Timed, anywhere, least_of, release
 from livesteer.rank.collectives.proposal import Proposal
 from livesteer.rank.commands.commands import NOTHING, Commands
 from livesteer.rank.log.opening import AttemptStart, LogSource
@@ -208,7 +208,7 @@ class Steering:
         """Delete an object. Call it on every rank, even those that never had the object."""
         if not isinstance(name, str):
             raise UsageError(f"delete takes an object's name, not a {type(name).__name__}")
-        if self._resuming and not self._begun and not self._was_declared_anywhere(name):
+        if self._resuming and not self._begun and not anywhere(self._comm, name in self._declared):
             raise UsageError(
                 f"this resumed run deletes {name!r} before declaring it, so it is unclear whether the checkpoint's "
                 "object is meant. If this only clears the name at the start, leave it out when resuming, as with "
@@ -324,8 +324,8 @@ class Steering:
         if not self._commands.is_ending and not math.isnan(least := self._boundary.agree(value, self.step)):
             return least
         # No ballot is cast after the last boundary, and a ballot can't tell NaN from minus infinity.
-        self._comm.minimum(votes := np.array([value, 1.0] if value == value else [0.0, 0.0], np.float64))
-        return float(votes[0]) if votes[1] else math.nan
+        least, is_number = least_of(self._comm, *([value, 1.0] if value == value else [0.0, 0.0]))
+        return least if is_number else math.nan
 
     def apply(self, step: int, time: float | None = None, *, last: bool = False) -> frozenset[str]:
         """Apply the commands that all ranks hold, and return their effects. Collective.
@@ -461,11 +461,6 @@ class Steering:
                 f"{spec.name} can't take the checkpoint's values, since {change}. Declare it as it was. To change the "
                 "unit, then read its values, delete it, and declare it again"
             )
-
-    def _was_declared_anywhere(self, name: str) -> bool:
-        votes = np.array([-float(name in self._declared)])
-        self._comm.minimum(votes)
-        return bool(votes[0])
 
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if spec.name in self._objects.own:

@@ -18,7 +18,7 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from livesteer._native import digest
-from livesteer.model.entries import FORMAT
+from livesteer.compat.rules import CURRENT
 
 Finish = Callable[[], None]
 
@@ -148,7 +148,7 @@ class Bindings:
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
         self.unfinished = False  # True for a frame that is kept before `publish`, so new lent arrays may yet change.
-        self.rules = FORMAT  # The format of the command that is running.
+        self.rules = CURRENT  # Those of the command that is running.
         self.keeper: Keeper | None = None  # There is one while a command runs that may have to be taken back.
         self.writes: dict[Hashable, Finish] = {}  # The ones that the running handler has begun, by binding or draft.
         self.drafts: dict[Hashable, Any] = {}  # Its copies of the fields that have setters, by object and field.

@@ -38,7 +38,7 @@ from livesteer.rank.boundary.due import Due, Frame, Situation, are_answers_due, 
 from livesteer.rank.boundary.looking import NOT_ASKED, REFRESHED, Looking
 from livesteer.rank.boundary.presenter import AT_COMMANDS, Presenter
 from livesteer.rank.boundary.voter import Voter
-from livesteer.rank.collectives.comm import Timed
+from livesteer.rank.collectives.comm import Timed, anywhere
 from livesteer.rank.collectives.proposal import Proposal
 from livesteer.rank.commands.commands import NOTHING, Commands
 from livesteer.rank.commands.tentative import COMMANDS_MAX, STOPPED
@@ -423,10 +423,9 @@ class Boundary:
 
     def _keeps_its_word(self) -> bool:
         """Whether some rank was told that nothing is looking, so that the work must stay due. Collective."""
-        with self._sensor.aside(UPKEEP):
-            self._comm.minimum(votes := np.array([-float(self.looking.was_told_no)]))
         self.looking.is_reopened = False
-        return bool(votes[0])
+        with self._sensor.aside(UPKEEP):
+            return anywhere(self._comm, self.looking.was_told_no)
 
     def _ask(self, proposal: Proposal, is_commanded: bool) -> list[float]:
         """Commands are charged for what they add to the time that the solver usually takes."""

@@ -34,7 +34,7 @@ from livesteer.model.errors import UsageError
 from livesteer.rank.boundary import carry, parting
 from livesteer.rank.boundary.accounts import Accounts
 from livesteer.rank.boundary.ballot import Ballot
-from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.comm import Communicator, least_of
 from livesteer.rank.commands.commands import Commands
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
@@ -172,8 +172,7 @@ class Voter(Votes):
 
     def align(self) -> None:
         """At the last boundary: agree on the newest frame's serial. Collective."""
-        self._comm.minimum(votes := np.array([-self.published], float))
-        self.published = int(-votes[0])
+        self.published = -int(least_of(self._comm, -self.published)[0])
 
     def cast_short(self, value: float, now: float) -> np.ndarray:
         """For a reduction with no ballot: the value, and whether a ballot is overdue since steps have grown longer."""

@@ -176,9 +176,18 @@ def release(comm: Communicator) -> None:
         comm.free()
 
 
+def least_of(comm: Communicator, *votes: float) -> list[float]:
+    """The minimum of each over all ranks. Collective."""
+    comm.minimum(values := np.array(votes, np.float64))
+    return list(values.tolist())
+
+
+def anywhere(comm: Communicator, here: bool) -> bool:
+    """Whether it is so on any rank. Collective."""
+    return least_of(comm, -bool(here))[0] < 0
+
+
 def from_first(comm: Communicator, data: bytes | None) -> tuple[int, bytes] | None:
     """The lowest rank that has data, and its data, or None if no rank has any. Collective."""
-    first = np.array([comm.size if data is None else comm.rank], np.float64)
-    comm.minimum(first)
-    root = int(first[0])
+    root = int(least_of(comm, comm.size if data is None else comm.rank)[0])
     return (root, comm.broadcast(data if comm.rank == root else None, root)) if root < comm.size else None

@@ -15,7 +15,7 @@ import numpy as np
 
 from livesteer.model.errors import UsageError
 from livesteer.model.region import brief
-from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.comm import Communicator, least_of
 
 
 class Proposal:
@@ -44,8 +44,7 @@ class Proposal:
 
     def reduce(self, comm: Communicator) -> None:
         """In a reduction of its own. Collective."""
-        comm.minimum(words := np.array([*self.ask(), 0.0]))  # A communicator need not take an empty array.
-        self.least = words.tolist()[:-1]
+        self.least = least_of(comm, *self.ask(), 0.0)[:-1]  # A communicator need not take an empty array.
 
     def value(self) -> Any:
         least = self.least

@@ -9,8 +9,6 @@ box just votes. A parameter's set ends alike on all ranks, so each knows its fat
 
 Most commands need no vote of their own, since they share one (tentative.py). Either way, a built-in write is staged in
 `_examine` and committed in `_handle`.
-
-A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
 
 from __future__ import annotations
@@ -29,9 +27,10 @@ from msgspec.structs import replace
 from livesteer.commands import reach, stage
 from livesteer.commands.cells import cuts
 from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
+from livesteer.compat.rules import CURRENT, Rules, rules_of
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
-from livesteer.model.entries import FORMAT, RAN, WHOLE_FORMAT, Cause, Command, Fate, Outcome
+from livesteer.model.entries import RAN, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
@@ -53,8 +52,6 @@ from livesteer.rank.objects.parameters import TYPED, Parameters
 from livesteer.rank.objects.steerable import CHECKED
 from livesteer.wire import codec
 
-VETTED_FORMAT = 3  # From this format on, built-in commands are checked on all ranks before any writes.
-STAGED_FORMAT = 4  # From this format on, writes are staged before the vote, and can end as partial.
 # Why a write can fail in code that isn't ours: its binding is unproved or it calls `on_edit`, or it is to a device.
 _HOOKED, _REMOTE = 1, 2
 _PLAIN: dict[Any, tuple[type, ...]] = {
@@ -101,7 +98,7 @@ class Applier:
         # Commands gave these values to parameters that this rank lacks.
         self.values_elsewhere: dict[str, dict[str, Any]] = {}
         self.verdicts = Verdicts(comm, failures)
-        self.rules = FORMAT  # The format of the command that is running.
+        self.rules = CURRENT  # Those of the command that is running.
         self._comm = comm
         self._bindings = bindings
         self._reactions = reactions
@@ -125,7 +122,7 @@ class Applier:
         self,
         command: Command,
         arrays: Arrays,
-        rules: int = FORMAT,
+        rules: Rules = CURRENT,
         firm: Outcome | None = None,
         is_checked: bool = False,
     ) -> Result:
@@ -133,7 +130,7 @@ class Applier:
         if not is_checked:
             self._begin(rules)
         self.verdicts.note_change()
-        if rules >= STAGED_FORMAT and self._sets_plain_values(command):
+        if rules.stages_writes and self._sets_plain_values(command):
             self._handle(command, arrays, None, {}, is_promised=True)
             self._bindings.end_bounds()
             return self.react(command, _SET)
@@ -154,7 +151,7 @@ class Applier:
             return result
         return self._with_changes(command, self.conclude_reactions(error, result, is_whole=True))
 
-    def stage_again(self, command: Command, arrays: Arrays, rules: int) -> None:
+    def stage_again(self, command: Command, arrays: Arrays, rules: Rules) -> None:
         """Collective, for a built-in write that an earlier attempt rejected. Its `on_edit` had been called by then."""
         self.rules = self._bindings.rules = rules
         self._examine(command, arrays, False, self._consult(self.targets.get(command.key), command))
@@ -165,7 +162,7 @@ class Applier:
 
     def may_try(self, command: Command) -> bool:
         """Whether it may be given to `try_out`, before the vote on it. The same on all ranks."""
-        if not command.key or command.format < WHOLE_FORMAT or command.blob or command.key in self._holders:
+        if not command.key or not rules_of(command.format).puts_back or command.blob or command.key in self._holders:
             return False
         needs_others = command.surveyed or "ids" in command.args
         return not (command.builtin and (needs_others or self._watched.get(_field_of(command)) == _REMOTE))
@@ -178,7 +175,7 @@ class Applier:
 
     def try_out(self, command: Command) -> Tried:
         """Do as much of a command as can be taken back. It calls no collective."""
-        self._begin(command.format)
+        self._begin(rules_of(command.format))
         target = self.targets.get(command.key)
         is_write = command.builtin and type(command.args.get("field")) is str
         if target is None:  # The holders of parameters must first tell this rank their values.
@@ -215,7 +212,7 @@ class Applier:
         ]
         return self._vote(parts, findings)[0]
 
-    def _begin(self, rules: int) -> None:
+    def _begin(self, rules: Rules) -> None:
         bindings = self._bindings
         self.rules = bindings.rules = rules
         self._has_put_back = bindings.has_new_table = False
@@ -257,7 +254,7 @@ class Applier:
 
     def _run_one(self, command: Command, arrays: Arrays) -> Result:
         self._writable.clear()  # An earlier group's vote has not called `on_edit`.
-        if not (command.builtin and self.rules >= STAGED_FORMAT and self._is_in_doubt(command)):
+        if not (command.builtin and self.rules.stages_writes and self._is_in_doubt(command)):
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays, is_whole=True)
         target = self.targets.get(command.key)
         staged: Staged | None
@@ -273,7 +270,7 @@ class Applier:
 
     def _admit(self, command: Command, arrays: Arrays, checking: bool) -> Result | None:
         """Vet one command, unless the ranks know already that it can run."""
-        vetted = self.rules >= VETTED_FORMAT
+        vetted = self.rules.vets_first
         if checking or (vetted and self._is_in_doubt(command)):
             return self._vet([command], [arrays], checking)
         name = name_in(command.key)
@@ -306,7 +303,7 @@ class Applier:
         refused, _ = self._vote(parts, findings, arrays[: _first_own(parts)])
         if any([part.checked for part in parts]):
             self.doubt_bindings()
-        elif not refused and self.rules >= VETTED_FORMAT:
+        elif not refused and self.rules.vets_first:
             self._writable.update([_field_of(part) for part in parts if part.builtin])
         return refused
 
@@ -329,7 +326,7 @@ class Applier:
                     if not callable(pieces):
                         result = self._result_of_call(target, command, target.count_of(pieces))
                         return result, Staged(result.pieces, None, partial(handler.queue.append, arguments))
-            elif command.builtin and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT:
+            elif command.builtin and isinstance(target, Fielded) and self.rules.vets_first:
                 # Staging calls `on_edit`, which shouldn't hear of a write that a survey may yet reject.
                 if found is None or (command.surveyed and target.on_edit):
                     _check_write(target, arguments)
@@ -417,7 +414,7 @@ class Applier:
     def _run_group(self, parts: Sequence[Command], uploaded: Arrays, firm: Outcome | None) -> Result:
         """Every check comes before any handler, and a handler that raises on any rank ends the group on all."""
         rest = iter(uploaded)
-        stops = self.rules >= VETTED_FORMAT
+        stops = self.rules.vets_first
         arrays = [list(islice(rest, len(part.uploads))) for part in parts]
         if refused := self._vet(parts, arrays, checking=True):
             return replace(refused, part=refused.part or 1)
@@ -527,7 +524,7 @@ class Applier:
     ) -> Result:
         """What it overwrites and doesn't put back is added to `earlier`. It `is_whole` unless it is part of a group."""
         may_fail = agreed is None and self._may_fail(command)
-        puts_back = may_fail and self.rules >= WHOLE_FORMAT
+        puts_back = may_fail and self.rules.puts_back
         originals = Originals() if puts_back or earlier else None
         edited = frozenset(self._bindings.edited)
         if staged is UNTOUCHED:
@@ -544,7 +541,7 @@ class Applier:
             earlier.extend(originals)
         if not command.builtin:
             self.doubt_bindings()
-        if command.key in self._holders and self.rules >= VETTED_FORMAT:
+        if command.key in self._holders and self.rules.vets_first:
             self._share_values(command)
         if (error := self._reactions.run(command.effects)) is None:
             return result
@@ -577,7 +574,7 @@ class Applier:
         try:
             if not staged:
                 arguments = self._arguments(target, command, arrays) | found | self._checked.get(id(command), {})
-                if not (command.builtin and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT):
+                if not (command.builtin and isinstance(target, Fielded) and self.rules.vets_first):
                     pieces = target.handlers[command.name].apply(target, **arguments)
                     return self._result_of_call(target, command, pieces)
                 staged = self._stage(target, command, arguments)
@@ -597,7 +594,7 @@ class Applier:
 
     def _result_of_call(self, target: Steerable, command: Command, pieces: int | None) -> Result:
         declared = target.spec.commands[command.name].params.values()
-        if pieces == 0 and self.rules > 1 and (command.builtin or any([it.type == "region" for it in declared])):
+        if pieces == 0 and self.rules.may_miss and (command.builtin or any([it.type == "region" for it in declared])):
             return Result("missed")
         return Result("applied", False, pieces or 0)
 
@@ -607,7 +604,7 @@ class Applier:
             staged = stage(target, command.name, **arguments)
         if (hidden := hidden * staged.writes) or gaps:
             staged = staged._replace(shortfall=Shortfall(hidden=hidden, gaps=gaps) + staged.shortfall)
-        return staged if self.rules >= STAGED_FORMAT or not staged.shortfall else staged._replace(shortfall=None)
+        return staged if self.rules.stages_writes or not staged.shortfall else staged._replace(shortfall=None)
 
     def _result_of(self, staged: Staged) -> Result:
         fate: Fate = "partial" if staged.shortfall else "applied" if staged.pieces else "missed"
@@ -633,20 +630,21 @@ class Applier:
         Collective for whatever looks like one that depends on others' patches, or one to the points in a region.
         Format 1 chose ghosts by their own positions.
         """
-        if command.surveyed and self.rules >= WHOLE_FORMAT and reach.may_hide(command):
+        if command.surveyed and self.rules.accounts_for_cells and reach.may_hide(command):
             return consult(self._comm, target if isinstance(target, Mesh) else None, command, self.rules)
-        by_id = "ids" in command.args or (self.rules >= VETTED_FORMAT and command.blob and command.blob.param == "ids")
-        if not (command.builtin and by_id and isinstance(command.args.get("region"), list | dict) and self.rules > 1):
+        by_id = "ids" in command.args or (self.rules.ghosts_go_by_id and command.blob and command.blob.param == "ids")
+        has_region = isinstance(command.args.get("region"), list | dict)
+        if not (command.builtin and by_id and has_region and self.rules.ghosts_follow_owners):
             return {}
         points = target if isinstance(target, Points) else None
-        ghosts = follow_owners(self._comm, points, command.args["region"], as_format_2=self.rules == 2)
+        ghosts = follow_owners(self._comm, points, command.args["region"], as_format_2=not self.rules.ghosts_go_by_id)
         return {"ghosts": ghosts} if points else {}
 
     def _arguments(self, target: Steerable, command: Command, arrays: Arrays) -> dict[str, Any]:
         arguments = params.bind(target.spec, target.spec.commands[command.name].params, command.args)
         if arrays:
             arguments.update(zip([blob.param for blob in command.uploads], arrays, strict=True))
-        if command.builtin and isinstance(target, Parameters) and self.rules >= VETTED_FORMAT:
+        if command.builtin and isinstance(target, Parameters) and self.rules.vets_first:
             return target.conform(arguments)
         return arguments
 

@@ -29,6 +29,8 @@ from msgspec.structs import astuple, replace
 from livesteer import _native
 from livesteer.budget.monitors import room_us
 from livesteer.budget.sensor import UPKEEP
+from livesteer.compat import entries as old
+from livesteer.compat.rules import Rules, rules_of
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
     BACKLOG_MAX,
@@ -41,7 +43,6 @@ from livesteer.model.entries import (
     RAN,
     SCHEDULE,
     STOP,
-    WHOLE_FORMAT,
     Cause,
     Command,
     Outcome,
@@ -57,16 +58,15 @@ from livesteer.model.entries import (
 from livesteer.model.errors import UsageError
 from livesteer.model.monitors import Monitors
 from livesteer.model.series import NEEDS_TIME
-from livesteer.model.spec import name_in
 from livesteer.rank.bindings.binding import Bindings
-from livesteer.rank.collectives.comm import Counting, Timed
+from livesteer.rank.collectives.comm import Counting, Timed, anywhere, least_of
 from livesteer.rank.collectives.failures import Failures
-from livesteer.rank.commands.applier import STAGED_FORMAT, VETTED_FORMAT, Applier, Arrays
+from livesteer.rank.commands.applier import Applier, Arrays
 from livesteer.rank.commands.firings import Firings
-from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
+from livesteer.rank.commands.outcomes import Outcomes
 from livesteer.rank.commands.overruns import Stopwatch
 from livesteer.rank.commands.pauses import Pauses
-from livesteer.rank.commands.plans import OWN_CLOCKS_FORMAT, Plans
+from livesteer.rank.commands.plans import Plans
 from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.schedules import Moment, Pace, Schedules, unpriced_handlers
 from livesteer.rank.commands.tentative import COMMANDS_MAX, Passed, Tentative
@@ -228,7 +228,7 @@ class Commands:
 
     @property
     def log_format(self) -> int:
-        return self._applier.rules
+        return self._applier.rules.format
 
     @property
     def timed(self) -> bool:
@@ -495,23 +495,16 @@ class Commands:
         return {index: it for index, it in (self._schedules.waiting | series).items() if index not in but}
 
     def _find_old_timed_actions(self, script: Script) -> list[int]:
-        """Those of formats 1 to 3 that are to be repeated. They ran in `apply` only if that was given the time."""
+        """Those of formats 1 to 3 that are to be repeated."""
         plans = {it.index: decode_command(it.body) for it in script.entries if it.index in script.actions}
-        plans |= self._schedules.waiting
-        timed = {index for index, it in plans.items() if "at_time" in it.args and not it.format} - {*script.skipped}
-        ran = [it for it in script.actions.values() if it.index in timed and it.status in RAN]
+        ran = old.timed_actions(script, plans | self._schedules.waiting)
         return sorted([it.index for it in ran if self._repeats.is_firm(it)])
 
     def _check_old_timed_actions(self) -> None:
         """Collective, at the first boundary. A solver that gives no time is taken to have given none then."""
         indices, self._old_timed = self._old_timed, []
-        if is_so_anywhere(self._uncounted, not self.timeline.untimed_call):
-            self._outcomes.diverge(
-                f"the action of command {indices[0]} can't be repeated exactly: an earlier release ran it in apply if "
-                "that was given the time, and otherwise in publish, and its log doesn't say which. Start from a "
-                "checkpoint after that action. Or, if apply had no time then, give it none. If it had, say so with "
-                f"LIVESTEER_REVISE={','.join(map(str, indices))}"
-            )
+        if anywhere(self._uncounted, not self.timeline.untimed_call):
+            self._outcomes.diverge(old.cannot_repeat_timed(indices))
 
     def _drain(self) -> None:
         self._sealer.share_takeover()
@@ -584,7 +577,7 @@ class Commands:
         if not saved or saved.status not in RAN or not (command.key or command.name == GROUP):
             return False
         keys = sorted({part.key for part in command.parts or (command,)})
-        return not all(is_so_anywhere(self._uncounted, key in self.targets) for key in keys)
+        return not all(anywhere(self._uncounted, key in self.targets) for key in keys)
 
     def _run_batch(self, last: int, allowed_s: float = math.inf) -> None:
         ledger = self.ledger
@@ -646,8 +639,7 @@ class Commands:
         if sum(map(self._applier.needs_vote, commands := self._sharing_a_vote(last))) < 2:
             return True
         self.verdicts.note_change()
-        self._comm.minimum(votes := np.array(self.run_tentatively(commands)))
-        return self.tentative.count(votes.tolist(), self.ledger.have)[0]
+        return self.tentative.count(least_of(self._comm, *self.run_tentatively(commands)), self.ledger.have)[0]
 
     def _may_run_first(self) -> bool:
         """False if anything that needs a collective may have to come before the entries. Actions are seen to later."""
@@ -769,7 +761,7 @@ class Commands:
         """Do what had to wait for the vote."""
         command = passed.command
         if passed.result is None:
-            return self._run(command, (), saved, command.format, is_checked=True)
+            return self._run(command, (), saved, rules_of(command.format), is_checked=True)
         if passed.hand_over:
             passed.hand_over()
         self._reactions.ignores_stop = saved is not None and self._repeats.was_outlived(saved)
@@ -786,14 +778,14 @@ class Commands:
             return command.args["index"] in self._plans.running.keys() | self._schedules.waiting.keys()
         return command.name in MONITOR_KINDS and rejection.error != _NO_ROOM and not self.orders.objection(command)
 
-    def _rules_of(self, index: int, entry: Command) -> int:
-        return entry.format or (3 if entry.after_step is not None else 1 if index <= self._of_format_1 else 2)
+    def _rules_of(self, index: int, entry: Command) -> Rules:
+        return rules_of(old.format_of(entry, index, self._of_format_1))
 
     def _run(
-        self, command: Command, arrays: Arrays, saved: Outcome | None, rules: int, is_checked: bool = False
+        self, command: Command, arrays: Arrays, saved: Outcome | None, rules: Rules, is_checked: bool = False
     ) -> Result:
         self._reactions.ignores_stop = saved is not None and self._repeats.was_outlived(saved)
-        if rules < VETTED_FORMAT and (not saved or saved.status == "failed"):  # Those releases gave them read-only.
+        if not rules.vets_first and (not saved or saved.status == "failed"):  # Those releases gave them read-only.
             for array in arrays:
                 array.flags.writeable = False
         firm = saved if saved and self._repeats.is_firm(saved) else None
@@ -802,24 +794,19 @@ class Commands:
             self._plans.note_run(command, result)
         return result
 
-    def _refuse_again(self, index: int, command: Command, saved: Outcome, rules: int) -> Result:
-        if saved.cause in (Cause.HANDLER, Cause.BINDING) and command.builtin and rules >= STAGED_FORMAT:
+    def _refuse_again(self, index: int, command: Command, saved: Outcome, rules: Rules) -> Result:
+        if saved.cause in (Cause.HANDLER, Cause.BINDING) and command.builtin and rules.stages_writes:
             self._applier.stage_again(command, self.payloads.take(index, command.uploads), rules)
-        if saved.status == "deleted" and rules < VETTED_FORMAT and command.key and not command.checked:
+        if saved.status == "deleted" and not rules.vets_first and command.key and not command.checked:
             self._reactions.ignores_stop = self._repeats.was_outlived(saved)
             if (error := self._reactions.run(command.effects)) is not None:  # Those releases reacted all the same.
                 self._applier.conclude_reactions(error)
         return Result(saved.status, True, 0, saved.ranks[:1], saved.error, saved.cause, saved.part)
 
-    def _for_present_objects(self, command: Command, saved: Outcome | None, rules: int) -> Command:
+    def _for_present_objects(self, command: Command, saved: Outcome | None, rules: Rules) -> Command:
         """Earlier releases could miscount deletions, so one of their commands that ran at this step goes by name."""
-        if rules > 3 or not (
-            saved and not saved.moved and saved.step == self.timeline.step and self._repeats.binds(saved)
-        ):
-            return command
-        if name := name_in(command.key):
-            return replace(command, key=f"{name}#{self.incarnations.get(name, 0)}")
-        return replace(command, parts=tuple([self._for_present_objects(it, saved, rules) for it in command.parts]))
+        ran_here = saved and not saved.moved and saved.step == self.timeline.step and self._repeats.binds(saved)
+        return old.by_name(command, self.incarnations) if ran_here and not rules.counts_deletions else command
 
     def _revise_actions(self, step: int) -> None:
         """Those that an earlier attempt had run before this step, and that are still waiting in this one."""
@@ -906,8 +893,9 @@ class Commands:
         try:
             for index in list(self._plans.running):
                 self._acting = index
-                rules = self._plans.running[index].command.format
-                self._reactions.owes, self._owing = rules >= WHOLE_FORMAT, index if rules >= OWN_CLOCKS_FORMAT else 0
+                rules = rules_of(self._plans.running[index].command.format)
+                self._reactions.owes = rules.series_share_reactions
+                self._owing = index if rules.series_name_reactions else 0
                 self._move_plan(index, time, anyway=bool(self._plans.unsettled))
         finally:
             self.applying = self._reactions.owes = False

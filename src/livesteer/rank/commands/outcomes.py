@@ -10,7 +10,6 @@ import logging
 from time import perf_counter
 from typing import NoReturn
 
-import numpy as np
 from msgspec.structs import astuple, replace
 
 from livesteer.model.entries import (
@@ -19,7 +18,7 @@ from livesteer.model.entries import (
     times_differ,
 )
 from livesteer.model.errors import UsageError
-from livesteer.rank.collectives.comm import Communicator, Counting
+from livesteer.rank.collectives.comm import Communicator, Counting, anywhere, least_of
 from livesteer.rank.commands.timeline import Timeline
 from livesteer.rank.commands.verdicts import Result
 from livesteer.rank.log.fates import Fates, shared
@@ -28,12 +27,6 @@ from livesteer.wire.receipts import ACTIONS, Receipt, may_have_raised
 
 _OTHER_POINTS = "finds points with its ids at other places. Give each point an id that doesn't depend on the ranks"
 logger = logging.getLogger(__name__)
-
-
-def is_so_anywhere(comm: Communicator, here: bool) -> bool:
-    """Collective."""
-    comm.minimum(votes := np.array([-float(here)]))
-    return bool(votes[0])
 
 
 class Outcomes:
@@ -118,10 +111,9 @@ class Outcomes:
         """A skip may have changed the model time of later steps. Collective, and it waits until that is given."""
         if self.to_retime and self._timeline.time is not None:
             waiting, self.to_retime = self.to_retime, []
-            time = np.array([self._timeline.time])
-            self._uncounted.minimum(time)
+            (time,) = least_of(self._uncounted, self._timeline.time)
             for receipt, saved_time in waiting:
-                if receipt.step == self._timeline.step and times_differ(time[0], saved_time):
+                if receipt.step == self._timeline.step and times_differ(time, saved_time):
                     self.note_revision(replace(receipt, time=self._timeline.time))
 
     def diverge(self, why: str) -> NoReturn:
@@ -161,4 +153,4 @@ class Outcomes:
         if not saved.has_ranks_like(replace(saved, ranks_in_all=self._comm.size, dealt=receipt.dealt)):
             return False
         rank = self._comm.rank
-        return is_so_anywhere(self._uncounted, (rank in receipt.raised) != may_have_raised(rank, saved.ranks))
+        return anywhere(self._uncounted, (rank in receipt.raised) != may_have_raised(rank, saved.ranks))

@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import numpy as np
-
 from livesteer.budget import clock
-from livesteer.rank.collectives.comm import Counting
+from livesteer.rank.collectives.comm import Counting, least_of
 
 _FIRST, _EVERY = 2, 4  # the handlers or reactions after which the ranks meet to compare their clocks
 
@@ -25,6 +23,6 @@ class Stopwatch:
         if self._handlers > _FIRST and self._handlers % _EVERY:
             return False
         left_s = self._until_s - clock.held_s()
-        self._comm.minimum(votes := np.array([left_s + self._comm.blocked_s - self._blocked_s, -left_s]))
+        votes = least_of(self._comm, left_s + self._comm.blocked_s - self._blocked_s, -left_s)
         of_busiest_s, of_last_s = votes[0], -votes[1]
         return bool(min(of_busiest_s, of_last_s) < 0)

@@ -18,7 +18,8 @@ from collections.abc import Container, Mapping
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.model.entries import PLAN_POINTS_MAX, RAN, WHOLE_FORMAT, Cause, Command, Plan
+from livesteer.compat.rules import rules_of
+from livesteer.model.entries import PLAN_POINTS_MAX, RAN, Cause, Command, Plan
 from livesteer.model.spec import name_in
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.collectives.model_times import ModelTimes, Times
@@ -28,7 +29,6 @@ from livesteer.rank.objects.steerable import Steerable
 
 POINTS_MAX = 4 * PLAN_POINTS_MAX  # in all, since every rank and checkpoint holds them
 RUNNING_MAX = 256
-OWN_CLOCKS_FORMAT = 6  # Series of earlier formats are always read at the least time.
 
 
 def value_at(plan: Plan, time: float) -> float:
@@ -127,7 +127,8 @@ class Plans:
     def read_time(self, own: Times, meets_anyway: bool) -> float | None:
         """The time to go by at this step. Collective. It is None on all ranks if they have met, and one has none."""
         plans = self.running.values()
-        self._by_own_clocks = not meets_anyway and all([it.command.format >= OWN_CLOCKS_FORMAT for it in plans])
+        may_part = all([rules_of(it.command.format).series_by_own_clocks for it in plans])
+        self._by_own_clocks = may_part and not meets_anyway
         if self._by_own_clocks:
             end = min([_end_of(it) for it in plans])
             judged = self.times.compare(own, end)[1]
@@ -154,7 +155,7 @@ class Plans:
         value = value_at(plan, time) if time == time else before
         has_stood = value == before and index not in self.unsettled
         is_over = time >= _end_of(plan)
-        if is_over and (has_stood or plan.command.format < WHOLE_FORMAT):
+        if is_over and (has_stood or not rules_of(plan.command.format).series_hold_last_value):
             plan.times = plan.values = b""
             del self.running[index]
         if value == before and not anyway and (is_over or not self._by_own_clocks):

@@ -10,10 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from livesteer.budget.controller import RECENT_S, TARGET
+from livesteer.compat.rules import rules_of
 from livesteer.model.entries import SCHEDULED_BYTES_MAX, SCHEDULES_MAX, Command
 
 _ROUNDING, _SINGLE_ROUNDING, _OF_A_STEP = 1e-9, 2**-21, 1e-3
-_PRICED_FORMAT = 6  # From this format on, an action has no price only if the cost of one of its handlers is unknown.
 _AHEAD_STEPS = 40  # long steps hold few actions, whose costs vary widely
 
 
@@ -65,7 +65,7 @@ def sets_parameters(action: Command) -> bool:
 
 def unpriced_handlers(schedule: Command) -> set[str]:
     """They go by name alone, since many objects may share one handler."""
-    if schedule.parts[0].cost_us or schedule.format < _PRICED_FORMAT:
+    if schedule.parts[0].cost_us or not rules_of(schedule.format).prices_actions:
         return set()
     return {it.name for it in schedule.of_objects if not it.builtin}
 

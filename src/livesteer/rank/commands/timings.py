@@ -6,10 +6,8 @@ from collections.abc import Iterator, Mapping
 from copy import copy
 from typing import Any
 
-import numpy as np
-
 from livesteer.model.entries import Command
-from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.comm import Communicator, least_of
 from livesteer.rank.objects.steerable import Steerable
 from livesteer.wire.receipts import Receipt
 
@@ -34,7 +32,7 @@ class Timings:
             last = self._last.get(name)
             is_known = is_known and last is not None and last[0] == regions
             cost_s += last[1].cost_s / last[2] if last else 0.0
-        self._comm.minimum(votes := np.array([-cost_s, is_known], np.float64))
+        votes = least_of(self._comm, -cost_s, is_known)
         return int(-1e6 * votes[0]) + 1 if votes[1] else 0
 
     def _calls(self, command: Command) -> Iterator[tuple[tuple[str, str], list[Any]]]:

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from livesteer.model.entries import Cause, Fate
 from livesteer.model.errors import UsageError
 from livesteer.model.shortfall import Shortfall
-from livesteer.rank.collectives.comm import Communicator, from_first
+from livesteer.rank.collectives.comm import Communicator, anywhere, from_first, least_of
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.collectives.proposal import Proposal
 from livesteer.rank.log.fates import read_vote, vote_for
@@ -75,14 +75,13 @@ class Verdicts:
     def agree(self, value: float) -> float:
         """`Steering.agree`, for a handler or a reaction. Its reduction has the shape of `conclude`'s."""
         is_number = value == value
-        own = [value if is_number else 0.0, is_number, math.inf, -1.0, *self._proposed(False)]
-        self._comm.minimum(votes := np.array(own, float))
+        votes = least_of(self._comm, value if is_number else 0.0, is_number, math.inf, -1.0, *self._proposed(False))
         if votes[2] < math.inf:
             fate, rank = read_vote(votes[2])
             why = {"failed": "has raised", "deleted": "lacks the object"}.get(fate, "has returned without calling it")
             self._deserted = fate == "failed"
             raise UsageError(f"agree can't finish in this command, since rank {rank} {why}")
-        return float(votes[0]) if votes[1] else math.nan
+        return votes[0] if votes[1] else math.nan
 
     def conclude(self, own: Result, is_done: bool = False) -> Result:
         """Decide the fate of a command that has just run the solver's code. It `is_done` if that was the last of it."""
@@ -94,13 +93,13 @@ class Verdicts:
             self._failures.watch(own.error)
         try:
             while True:  # Ranks that are in `agree` will come again.
-                self._comm.minimum(votes := np.array([math.inf, 1.0, vote, 0.0, *proposed], float))
+                votes = least_of(self._comm, math.inf, 1.0, vote, 0.0, *proposed)
                 if not votes[3]:
                     break
         finally:
             self._failures.relax()
         if self.proposal:
-            self.proposal.least = votes[5:].tolist() if votes[4] else None
+            self.proposal.least = votes[5:] if votes[4] else None
         fate, rank = read_vote(votes[2])
         if fate != "failed":
             return replace(own, fate=fate, decided=True)
@@ -110,9 +109,8 @@ class Verdicts:
     def compare(self, results: list[Result]) -> list[tuple[Fate, int]]:
         """The fate of each, and the first rank that had it."""
         ranks = [it.raised[-1] if it.raised else self._comm.rank for it in results]
-        votes = np.array([vote_for(it.fate, rank) for it, rank in zip(results, ranks, strict=True)], np.float64)
-        self._comm.minimum(votes)
-        return [read_vote(vote) for vote in votes.tolist()]
+        votes = [vote_for(it.fate, rank) for it, rank in zip(results, ranks, strict=True)]
+        return list(map(read_vote, least_of(self._comm, *votes)))
 
     def explain(self, own: Result, fate: Fate, rank: int) -> Result:
         """Give all ranks the reason of the first that has rejected a command, or on which it has failed."""
@@ -134,8 +132,7 @@ class Verdicts:
         return tuple(sorted(known)[:_CHANGES_NAMED_MAX]), zlib.crc32(votes[:-1].tobytes()) if votes[:-1].all() else 0
 
     def on_all(self, here: bool) -> bool:
-        self._comm.minimum(votes := np.array([float(here)]))
-        return bool(votes[0])
+        return not anywhere(self._comm, not here)
 
     def _proposed(self, asks: bool) -> list[float]:
         """Whether this rank has proposed, and then the proposal's words."""

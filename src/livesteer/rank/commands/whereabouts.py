@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from livesteer.commands.reach import POSITIONS_MAX
 from livesteer.model.entries import Outcome
-from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.comm import Communicator, anywhere
 from livesteer.rank.commands.verdicts import Result
 from livesteer.rank.objects.objects import Points
 from livesteer.wire import codec
@@ -65,8 +65,7 @@ class Whereabouts:
             own = points.rows.positions[~points.rows.ghost]
             for was, at, squared in zip(before[:, : own.shape[1]], now[:, : own.shape[1]], moved, strict=True):
                 is_clear &= bool((own[_squared(own, was) <= squared] == at).all())
-        self._comm.minimum(votes := np.array([float(is_clear)]))
-        return bool(votes[0])
+        return not anywhere(self._comm, not is_clear)
 
 
 def _is_rounding(rough: np.ndarray, fine: np.ndarray) -> np.ndarray:

@@ -12,28 +12,18 @@ the commands wait for `close()`, and if it went on, they are the last that `appl
 from __future__ import annotations
 
 import math
-import re
 from collections import deque
 from collections.abc import Iterable
 from itertools import islice
 
-from msgspec.structs import replace
-
+from livesteer.compat.entries import with_fields
+from livesteer.compat.rules import Rules
 from livesteer.model.entries import RAN, Entry, Outcome, Script, held_until
 from livesteer.model.errors import UsageError
 from livesteer.rank.log.ledger import decode_command
 
 FINAL = ("rejected", "deleted", "cancelled")  # a client has been told that it never applies
 SUCCEEDED = ("applied", "partial", "missed")
-_OLD_PART = re.compile(r"command (\d+) of \d+: ")
-_OLD_UNDONE = "; those before it were taken back"
-
-
-def _with_fields(saved: Outcome) -> Outcome:
-    """Format 3 stored where a group had failed, and whether it was taken back, only in the words of its error."""
-    if saved.status != "failed" or saved.cause or not (named := _OLD_PART.match(saved.error)):
-        return saved
-    return replace(saved, part=int(named[1]), undone=saved.error.endswith(_OLD_UNDONE))
 
 
 class Repeats:
@@ -41,10 +31,10 @@ class Repeats:
 
     def __init__(self, script: Script, applied: int, revise: Iterable[int] = ()) -> None:
         self.steps = deque(script.steps)
-        self.actions = {index: _with_fields(it) for index, it in script.actions.items()}
+        self.actions = {index: with_fields(it) for index, it in script.actions.items()}
         self.last_saved = applied + len(script.steps)
         self._index = applied + 1
-        self._outcomes = {index: _with_fields(it) for index, it in script.outcomes.items()}
+        self._outcomes = {index: with_fields(it) for index, it in script.outcomes.items()}
         self._revise = frozenset(revise)
         self._times, self._unsure = deque(script.times), range(script.unsure[0], script.unsure[1] + 1)
         self._ran = deque(sorted((it.step or 0, it.index) for it in self.actions.values() if it.status in RAN))
@@ -120,9 +110,9 @@ class Repeats:
     def is_firm(self, saved: Outcome) -> bool:
         return self.binds(saved) and saved.index not in self._revise
 
-    def has_firm_step(self, action: Outcome, rules: int) -> bool:
+    def has_firm_step(self, action: Outcome, rules: Rules) -> bool:
         """Formats 1 and 2 kept no revisions, and an old closing's place is open, so actions among those may move."""
-        return self.is_firm(action) and rules > 2 and action.index > self._old_closings
+        return self.is_firm(action) and rules.fixes_action_steps and action.index > self._old_closings
 
     def take_actions_before(self, step: int) -> list[tuple[int, int]]:
         """The step and index of those that had run by then, each once."""

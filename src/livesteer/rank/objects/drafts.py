@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.model.entries import EXACT_FORMAT, WHOLE_FORMAT
+from livesteer.compat.rules import Rules
 from livesteer.rank.bindings.binding import Unusable
 from livesteer.rank.bindings.device.arrays import DeviceArrays
 from livesteer.rank.bindings.storage import Noting
@@ -25,13 +25,16 @@ _CHANGED = (
 class Draft:
     """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for."""
 
-    def __init__(self, arrays: DeviceArrays, read: Callable[[], Any], row_keys: Callable[[], Any], rules: int) -> None:
+    def __init__(
+        self, arrays: DeviceArrays, read: Callable[[], Any], row_keys: Callable[[], Any], rules: Rules
+    ) -> None:
         self._read, self._row_keys, self._rules = read, row_keys, rules
         self._origin, self._keys = arrays, row_keys()
         self._before = arrays.cells()
         cells = self._cells = self._before.copy()
-        self._assigned = np.zeros(len(cells) * (rules == WHOLE_FORMAT), f"u{cells.itemsize}")
-        if rules == WHOLE_FORMAT:
+        notes_assignments = rules.shares_drafts and not rules.compares_drafts
+        self._assigned = np.zeros(len(cells) * notes_assignments, f"u{cells.itemsize}")
+        if notes_assignments:
             cells = noting = cells.view(Noting)
             noting.marks, noting.start = self._assigned, cells.ctypes.data
         self.values = arrays.shaped(cells)
@@ -41,19 +44,19 @@ class Draft:
         rules, places = self._rules, changes(self._before, self._cells)
         assigned = np.append(places, np.flatnonzero(self._assigned))
         self._assigned[...] = 0
-        if rules < EXACT_FORMAT and not len(assigned):
+        if not rules.compares_drafts and not len(assigned):
             return
-        if rules < WHOLE_FORMAT:  # into the arrays that it was copied from, whatever has become of them
+        if not rules.shares_drafts:  # into the arrays that it was copied from, whatever has become of them
             self._origin.put(places, self._cells[places])
             self._before[places] = self._cells[places]
             return
         if getattr(present := self._read(), "shape", None) != self._origin.shape:
             raise Unusable(_CHANGED)
         own = changes(self._before, now := present.cells())
-        if rules < EXACT_FORMAT or len(changes(now, self._cells)):  # Otherwise the field has the copy's values already.
+        if not rules.compares_drafts or len(changes(now, self._cells)):  # Otherwise it has these values already.
             is_untouched = not len(own) and present.wraps_same_arrays(self._origin)
             has_same_rows = is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))
-            if not has_same_rows or len(own if rules >= EXACT_FORMAT else np.intersect1d(own, assigned)):
+            if not has_same_rows or len(own if rules.compares_drafts else np.intersect1d(own, assigned)):
                 raise Unusable(_CHANGED)
             if len(places):
                 present.put(places, self._cells[places])

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.budget import clock
-from livesteer.model.entries import EXACT_FORMAT, FORMAT, WHOLE_FORMAT
+from livesteer.compat.rules import CURRENT, Rules
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.remote import Remote
@@ -100,8 +100,8 @@ class Fielded(Steerable):
         return self._publisher.owners.get(self.key) is not self
 
     @property
-    def rules(self) -> int:
-        """The format of the command that is running."""
+    def rules(self) -> Rules:
+        """Those of the command that is running."""
         return self._bindings.rules
 
     def __getitem__(self, field: str) -> Any:
@@ -253,7 +253,7 @@ class Fielded(Steerable):
         elif not self.bound[field].setter:
             yield self._open_remote(field, values)
         else:
-            draft = self._draft(field, values, FORMAT)
+            draft = self._draft(field, values, CURRENT)
             yield draft.values
             try:
                 self._finish_write(field, None, draft.send)
@@ -265,7 +265,7 @@ class Fielded(Steerable):
     def check_writable(self, field: str) -> None:
         """Raise UsageError if a command's write to the field would not reach the solver."""
         binding, bindings = self._binding(field), self._bindings
-        if binding in bindings.writable or bindings.rules < 3 or self.is_empty:
+        if binding in bindings.writable or not bindings.rules.vets_first or self.is_empty:
             return
         try:
             if isinstance(values := self._read(field), Remote):
@@ -451,14 +451,14 @@ class Fielded(Steerable):
     def _write_key(self, field: str) -> Hashable:
         return self._bindings.drafts.get((self, field)) or self._binding(field)
 
-    def _draft(self, field: str, arrays: Any, rules: int) -> Draft:
+    def _draft(self, field: str, arrays: Any, rules: Rules) -> Draft:
         return Draft(arrays, partial(self._read, field), self.row_keys, rules)
 
     def _open_remote(self, field: str, arrays: Any) -> Any:
         """What `edit` gives. With a setter, a handler's edits of a field share one copy, so none undoes another."""
         bindings, setter = self._bindings, self.bound[field].setter
         if not bindings.handling:
-            if setter and bindings.doubts is not None and bindings.rules >= EXACT_FORMAT and arrays.is_a_copy():
+            if setter and bindings.doubts is not None and bindings.rules.compares_drafts and arrays.is_a_copy():
                 bindings.doubts.append(partial(self._why_unstored, field, arrays))
             return arrays.as_given()
         if not setter:
@@ -467,7 +467,7 @@ class Fielded(Steerable):
             return values
         if not ((draft := bindings.drafts.get((self, field))) and draft.follow(arrays)):
             draft = self._draft(field, arrays, bindings.rules)
-        if bindings.rules < WHOLE_FORMAT:
+        if not bindings.rules.shares_drafts:
             self._finish_later(field, draft.send)
         else:
             bindings.drafts[self, field] = draft

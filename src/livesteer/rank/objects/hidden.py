@@ -19,7 +19,8 @@ from livesteer.commands.cells import blocks
 from livesteer.commands.outlines import Outline, gaps_of_level, patches_near
 from livesteer.commands.polygons import ranges
 from livesteer.commands.reach import is_gather, shadows
-from livesteer.model.entries import EXACT_FORMAT, Command
+from livesteer.compat.rules import Rules
+from livesteer.model.entries import Command
 from livesteer.model.grid import Grid, grid_of
 from livesteer.model.region import Region
 from livesteer.model.staggering import extras, stagger_of
@@ -34,19 +35,19 @@ _CELLS_AT_ONCE = 4096
 _COLUMNS = 5
 
 
-def consult(comm: Communicator, mesh: Mesh | None, command: Command, rules: int) -> dict[str, Any]:
+def consult(comm: Communicator, mesh: Mesh | None, command: Command, rules: Rules) -> dict[str, Any]:
     """Further arguments for staging the write. Collective: one reduction, and two more at most."""
     field, region = command.args["field"], Region.from_wire(command.args["region"])
     mesh = mesh if mesh and field in mesh.spec.fields else None
     if is_gather(command):
         return {"finer": _pooled(comm, _finer_near(mesh, region) if mesh else np.empty(0, np.int64))}
     found = [*_suspects(mesh, field, region)] if mesh and mesh.spec.nested else []
-    if mesh and rules >= EXACT_FORMAT:
+    if mesh and rules.reaches_thin_regions:
         found += [*_in_gaps(mesh, field, outline := Outline(region)), *_at_seams(mesh, field, outline)]
     suspects = _pooled(comm, np.concatenate([np.empty((0, _COLUMNS), np.int64), *found])).reshape(-1, _COLUMNS)
     if not len(suspects):
         return {}
-    suspects = np.unique(suspects, axis=0) if rules >= EXACT_FORMAT else suspects  # A seam may name a cell again.
+    suspects = np.unique(suspects, axis=0) if rules.reaches_thin_regions else suspects  # A seam may name a cell again.
     is_own, votes = np.zeros(len(suspects), bool), np.ones(len(suspects) + 1)
     if mesh:
         layout, scales = mesh.layout, grid_of(mesh.spec).scales[mesh.layout.level]

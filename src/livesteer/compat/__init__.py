@@ -1,0 +1,1 @@
+"""What it takes to repeat the commands of earlier releases as they ran."""
