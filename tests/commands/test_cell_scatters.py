@@ -8,8 +8,8 @@ import shapely
 from msgspec.structs import replace
 
 from livesteer import commands
+from livesteer.compat.rules import CURRENT
 from livesteer.model import params
-from livesteer.model.entries import FORMAT
 from tests.views.cells.meshes import Run, make_mesh
 from tests.views.cells.test_views import drawn, outlines
 
@@ -22,7 +22,7 @@ def scatter(run, field="depth", **args):
     for part in [it for it in run.parts if len(it.topology.connectivity)]:
         values = np.full_like(part.fields[field], -1)
         calls = dict.fromkeys(["array", "edit", "announce"], lambda *_, it=values, **__: it)
-        target = SimpleNamespace(spec=spec, rules=FORMAT, topology=part.topology, **calls)
+        target = SimpleNamespace(spec=spec, rules=CURRENT, topology=part.topology, **calls)
         staged = commands.stage(target, "scatter", **params.bind(spec, spec.commands["scatter"].params, wire))
         staged.commit()
         part.fields[field] = values

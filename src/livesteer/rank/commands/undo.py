@@ -63,7 +63,7 @@ class Originals:
     def __init__(self) -> None:
         self._writes: list[_Write] = []
         self._tables: dict[_Field, Any] = {}
-        self._room: dict[_Field, int] = {}  # Each one's bytes, less those that are kept of it.
+        self._kept: dict[_Field, int] = {}  # So many bytes are kept of each.
         self._whole: set[_Field] = set()  # All their rows have been kept, so later writes need not be.
         self._values: dict[Parameters, dict[str, Any]] = {}
         self._contents: dict[int, tuple[np.ndarray, np.ndarray]] = {}  # Parameters' arrays, each with a copy.
@@ -154,11 +154,11 @@ class Originals:
         """However often a field is written, what is kept stays within a few times its size."""
         field = write.field
         self._writes.append(write)
-        if values is None or len(self._writes) == 1:  # The size of a list takes a pass over its patches.
-            return
-        room = self._room[field] if field in self._room else _size(values)
-        self._room[field] = room - sum([cells.nbytes for _, cells in write.before])
-        if self._room[field] < 0:
+        is_first = (
+            field not in self._kept
+        )  # It is never too much, and the size of a list takes a pass over its patches.
+        self._kept[field] = self._kept.get(field, 0) + sum([cells.nbytes for _, cells in write.before])
+        if values is not None and not is_first and self._kept[field] > _size(values):
             self.keep_rows(field.owner, field.name, values, None)
 
     def _rows_by_field(self) -> Iterator[tuple[_Field, np.ndarray]]:
