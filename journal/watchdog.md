@@ -21,10 +21,12 @@ Four in a row kill it. A role that computes is given 20 s of CPU time, which no 
 A role in an uninterruptible wait is spared, since its successor would wait for the same disk.
 
 etcd's keeper still uses its disk on its event loop. It serves no user, and killing it kills a voter. So it counts as frozen only while it or its etcd is stopped.
+The same rule covers any role until it serves. My first version watched from the fork, and would have killed a gateway again and again if its start slept on a slow file system.
 
 ## Cost and result
 
-The role and its supervisor each wake once in 2 s. That is one more wake a second on a compute node. Its CPU time was not measured.
-The script that showed the gap now passes in 21 s, its set-up included.
+The role and its supervisor each wake once in 2 s. That is one more wake a second on a compute node. An agent's supervisor used 60 and 73 µs of CPU time a second, in two runs.
+In those runs a stopped agent, station, gateway and etcd were killed after 7.2 to 9.8 s.
+At first a log member's supervisor used 6,200 µs a second, since psutil finds children by reading every process. The kernel's own list takes 230.
 
 `LocalCluster.stop` tells the supervisor to leave that role alone. Otherwise every older test that freezes a role would have had its fault ended early, on a slow machine.

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from livesteer.launch import watchdog
-from livesteer.launch.watchdog import IDLE_LOOKS_MAX, Watchdog
+from livesteer.launch.watchdog import IDLE_LOOKS_MAX, Heartbeat, Watchdog
 from tests.support import wait_until
 from tests.support.deployment import deployment, until
 
@@ -37,14 +37,19 @@ def program():
         yield start
 
 
-def looks(dog: Watchdog, process: psutil.Process, count: int, kind: str = "agent") -> list[bool]:
-    return [bool(dog.frozen({"role": (process.pid, kind)})) for _ in range(count)]
+def looks(dog: Watchdog, process: psutil.Process, count: int) -> list[bool]:
+    return [bool(dog.frozen({"role": process.pid})) for _ in range(count)]
+
+
+def serving(dog: Watchdog) -> Heartbeat:
+    (heartbeat := dog.watch("role")).reset(has_beaten=True)
+    return heartbeat
 
 
 @pytest.mark.parametrize("status", [psutil.STATUS_STOPPED, psutil.STATUS_SLEEPING])
 async def test_a_role_that_is_stopped_or_deadlocked_is_frozen_after_some_looks_in_a_row(program, status):
     dog, process = Watchdog(), program("import signal; signal.pause()", status)
-    heartbeat = dog.watch("role")
+    heartbeat = serving(dog)
     assert not any(looks(dog, process, IDLE_LOOKS_MAX - 1))
     heartbeat.keep_beating()
     assert looks(dog, process, IDLE_LOOKS_MAX + 1) == [False] * IDLE_LOOKS_MAX + [True]
@@ -52,7 +57,7 @@ async def test_a_role_that_is_stopped_or_deadlocked_is_frozen_after_some_looks_i
 
 def test_a_role_that_computes_or_waits_for_a_core_is_frozen_only_after_much_cpu_time(program, monkeypatch):
     dog, process = Watchdog(), program(SPIN, psutil.STATUS_RUNNING)
-    dog.watch("role")
+    serving(dog)
     assert not any(looks(dog, process, 10 * IDLE_LOOKS_MAX))
     monkeypatch.setattr(watchdog, "CPU_S_MAX", 0.2)
     wait_until(lambda: any(looks(dog, process, 1)))
@@ -61,23 +66,23 @@ def test_a_role_that_computes_or_waits_for_a_core_is_frozen_only_after_much_cpu_
 def test_a_loop_that_waits_for_a_busy_thread_is_not_frozen(program):
     code = "import threading; threading.Thread(target=sum, args=[range(1 << 60)]).start(); threading.Event().wait()"
     dog, process = Watchdog(), program(code, psutil.STATUS_SLEEPING)
-    dog.watch("role")
+    serving(dog)
     for _ in range(IDLE_LOOKS_MAX + 1):
         before_s = sum(process.cpu_times()[:2])
         wait_until(lambda before_s=before_s: sum(process.cpu_times()[:2]) > before_s + 0.15)
         assert looks(dog, process, 1) == [False]
 
 
-def test_a_log_member_is_frozen_only_if_it_or_its_etcd_is_stopped(program):
+def test_a_log_member_or_a_starting_role_is_frozen_only_if_it_or_its_child_is_stopped(program):
     code = "import subprocess; subprocess.run(['sleep', '600'])"
     dog, keeper = Watchdog(), program(code, psutil.STATUS_SLEEPING)
     (etcd,) = wait_until(keeper.children)
     try:
         dog.watch("role")
-        assert not any(looks(dog, keeper, 2 * IDLE_LOOKS_MAX, "log"))
+        assert not any(looks(dog, keeper, 2 * IDLE_LOOKS_MAX))
         etcd.suspend()
         wait_until(lambda: etcd.status() == psutil.STATUS_STOPPED)
-        assert looks(dog, keeper, IDLE_LOOKS_MAX, "log")[-2:] == [False, True]
+        assert looks(dog, keeper, IDLE_LOOKS_MAX)[-2:] == [False, True]
     finally:
         etcd.kill()
 

@@ -146,12 +146,11 @@ async def _until_signalled(role: Role, cluster: Cluster, keep_beating: Callable[
     """A signal also ends a role that is still starting, such as a gateway that waits for its log."""
     loop, asked, ordered = asyncio.get_running_loop(), asyncio.Event(), asyncio.Event()
     loop.set_exception_handler(report_loop_error)
-    keep_beating()
     loop.add_signal_handler(signal.SIGTERM, asked.set if role.linger_s else ordered.set)
     loop.add_signal_handler(signal.SIGINT, ordered.set)
     uses: list[InUse] = []
     following = asyncio.create_task(_follow_moves(role, cluster))
-    task = asyncio.create_task(_serve(role, cluster, uses))
+    task = asyncio.create_task(_serve(role, cluster, uses, keep_beating))
     ends = [task, following, asyncio.create_task(ordered.wait()), asyncio.create_task(_linger(role, asked, uses))]
     await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
     for end in ends:
@@ -220,11 +219,13 @@ async def _linger(role: Role, asked: asyncio.Event, uses: list[InUse]) -> None:
             await asyncio.sleep(LAST_WORDS_S)
 
 
-async def _serve(role: Role, cluster: Cluster, uses: list[InUse]) -> None:
+async def _serve(role: Role, cluster: Cluster, uses: list[InUse], keep_beating: Callable[[], None]) -> None:
     opener = {"agent": _open_agent, "station": _open_station, "gateway": _open_gateway, "log": _open_log}[role.kind]
     async with AsyncExitStack() as stack:
         doing, in_use = await opener(role, cluster, stack)
         uses.append(in_use)
+        if role.kind != "log":
+            keep_beating()
         logger.info("run %s: %s", cluster.run_id, doing)
         while True:
             await asyncio.sleep(TRIM_S)

@@ -167,9 +167,9 @@ class Supervisor:
 
     def _kill_the_frozen(self) -> None:
         jobs = [(job, pid) for pid, (name, _) in self._running.items() if not (job := self._jobs[name]).may_freeze]
-        watched = {job.name: (pid, job.role.kind) for job, pid in jobs if job.role and job.restart}
+        watched = {job.name: pid for job, pid in jobs if job.role and job.restart}
         for name in self._watchdog.frozen(watched):
-            os.kill(watched[name][0], signal.SIGKILL)
+            os.kill(watched[name], signal.SIGKILL)
             logger.warning("%s was frozen, and has been killed", name)
 
     def _start_those_due(self) -> None:

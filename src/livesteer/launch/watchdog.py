@@ -4,6 +4,9 @@ A role's event loop sets a byte that it shares with its supervisor, which looks 
 Silence is counted in looks, never by the clock, so a job that is suspended as a whole has none counted against it.
 A silent role that is stopped or asleep is frozen after a few looks. One that computes has far longer, in CPU time.
 One that waits for a core, a disk or a debugger is left alone, since its successor would wait too.
+
+A role beats only once it serves, since its start may take long, and etcd's keeper never does, since it uses its disk.
+Until its first beat, a role counts as frozen only while it or a child of it is stopped.
 """
 
 from __future__ import annotations
@@ -12,6 +15,7 @@ import asyncio
 import mmap
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import psutil
 
@@ -27,6 +31,7 @@ class Heartbeat:
 
     def __init__(self, shared: mmap.mmap, place: int) -> None:
         self._shared, self._place = shared, place
+        self._has_beaten = False
         self._idle_looks = 0
         self._cpu_s: list[float] = []  # The process had used so much at the first and the latest silent look.
 
@@ -35,17 +40,17 @@ class Heartbeat:
         self._shared[self._place] = 1
         asyncio.get_running_loop().call_later(LOOK_S, self.keep_beating)
 
-    def reset(self) -> None:
-        self._shared[self._place], self._idle_looks, self._cpu_s = 0, 0, []
+    def reset(self, has_beaten: bool) -> None:
+        self._shared[self._place], self._has_beaten, self._idle_looks, self._cpu_s = 0, has_beaten, 0, []
 
-    def is_frozen(self, pid: int, keeps_etcd: bool) -> bool:
-        """Take one look. etcd's keeper may wait on its disk, so it counts only while it or its etcd is stopped."""
-        if self._shared[self._place] and not keeps_etcd:
-            self.reset()
+    def is_frozen(self, pid: int) -> bool:
+        """Take one look."""
+        if self._shared[self._place]:
+            self.reset(has_beaten=True)
             return False
         process = psutil.Process(pid)
-        if keeps_etcd:
-            is_stopped = any(it.status() == psutil.STATUS_STOPPED for it in (process, *process.children()))
+        if not self._has_beaten:
+            is_stopped = any(it.status() == psutil.STATUS_STOPPED for it in (process, *_children(pid)))
             self._idle_looks = self._idle_looks + 1 if is_stopped else 0
             return self._idle_looks >= IDLE_LOOKS_MAX
         cpu_s = sum(process.cpu_times()[:2])
@@ -56,6 +61,13 @@ class Heartbeat:
         )
         self._idle_looks = self._idle_looks + 1 if is_idle else 0
         return self._idle_looks >= IDLE_LOOKS_MAX or cpu_s > first_s + CPU_S_MAX
+
+
+def _children(pid: int) -> list[psutil.Process]:
+    """psutil would read every process on the machine, and a crowd has a thousand roles starting at once."""
+    with suppress(OSError):
+        return [psutil.Process(int(it)) for it in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+    return []
 
 
 class Watchdog:
@@ -69,14 +81,14 @@ class Watchdog:
     def watch(self, name: str) -> Heartbeat:
         """Call it before each start of the role."""
         heartbeat = self._heartbeats.setdefault(name, Heartbeat(self._shared, len(self._heartbeats)))
-        heartbeat.reset()
+        heartbeat.reset(has_beaten=False)
         return heartbeat
 
-    def frozen(self, roles: dict[str, tuple[int, str]]) -> list[str]:
-        """Look at the running roles, each of which is given with its pid and its kind."""
+    def frozen(self, pids: dict[str, int]) -> list[str]:
+        """Look at the running roles, which are given by name."""
         self.due_at = time.monotonic() + LOOK_S
         found = []
-        for name, (pid, kind) in roles.items():
+        for name, pid in pids.items():
             with suppress(psutil.Error):
-                found += [name] * self._heartbeats[name].is_frozen(pid, kind == "log")
+                found += [name] * self._heartbeats[name].is_frozen(pid)
         return found
