@@ -47,3 +47,7 @@ an `on_edit` that refuses on one rank, it fails 5 of the first 7.
 
 That hook at first also refused the undoing of a failed handler. The library rightly reported that the write stayed, and
 the reference, which assumes that undoing works, was wrong.
+
+With real processes, `python -m faults --one-call` ran nine of Abacus's trials with 148 faults, and no reply or command
+was wrong. `abacus-timers` with seed 462718 got stuck: a client saw only 9 of the 12 steps that it needed in 60 s. The
+machine's load was over 50. That seed then got stuck with the three calls too, and at f1502234. No quiet run was made.

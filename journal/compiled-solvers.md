@@ -37,7 +37,7 @@ On a shared AMD EPYC virtual machine, unsteered, with warm caches:
 | A layout of 1,000 patches, and one field bound by a pointer for each | 1,950 µs with a buffer for each patch; 913 with one that spans them all |
 
 The first measure of overhead alternated whole runs, bare and steered. On a busy machine it was useless: five rounds of one case
-ranged from -25 to +30%. `experiments/embedding/overhead.py` now divides each run's step time by the CPU time of the solver's own
+ranged from -25 to +30%. Until f1502234, `experiments/embedding/overhead.py` divided each run's step time by the CPU time of the solver's own
 code in that run. Its rounds agree within two points, but it misses harm to the solver's cache. Its clock reads are counted
 against the library, which matters at the shortest steps. docs/performance.md has the results.
 

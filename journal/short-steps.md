@@ -60,7 +60,7 @@ above summed to about 4.3% on each rank.
 
 ## Compiled solvers
 
-`python experiments/embedding/overhead.py 1 0 explain` gives each call's time. The C example's steps took about 3.5 ms.
+`python experiments/embedding/overhead.py 1 0 explain` gave each call's time, until f1502234. The C example's steps took about 3.5 ms.
 
 | µs a step | Before | After | What changed |
 |---|---|---|---|
