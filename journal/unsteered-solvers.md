@@ -37,7 +37,7 @@ replaced the trick by which a plugin made libpython global.
 
 ## What it costs
 
-- An unsteered run no longer checks its declarations. `LIVESTEER_CHECK=1` does, and sixteen tests of mistakes now set it.
+- An unsteered run no longer checks its declarations. `LIVESTEER_CHECK=1` does, and the tests of mistakes and environments now set it.
 - About 210 lines of C. The first scanner misread dotted keys and text in triple quotes, which are both valid TOML.
   The test therefore compares all that a program prints with and without Python.
 - A change of a parameter's unit between two unsteered jobs is not noticed.
