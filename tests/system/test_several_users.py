@@ -66,6 +66,21 @@ def test_a_gather_that_is_put_back_erases_no_wall_of_anothers(shared_run, tmp_pa
     assert water.scatter("bed", saved).wait().status == "applied"
 
 
+def test_a_line_reaches_one_coarsest_cell_and_only_a_gather_that_is_set_is_its_own_basis(shared_run):
+    *_, owner, ann = shared_run
+    water, (x0, y0, x1, y1) = ann["water"], ann["water"].domain
+    cell, x = (x1 - x0) / water.spec.cells[0], (x0 + x1) / 2
+    crest, saved = {"type": "LineString", "coordinates": [[x, y0], [x, y1]]}, water.gather("bed")
+    levee = owner["water"].write("bed", -5.0, region=crest, how="max").index
+    with pytest.raises(livesteer.Conflict):
+        water.add("bed", 0.0, region=(x + 0.9 * cell, y0, x1, y1), based_on=saved)
+    beside = water.add("bed", 0.0, region=(x + 1.1 * cell, y0, x1, y1), based_on=saved).index
+    assert indices(ann.history(saved.index, region=crest)) == [levee] == [beside - 1]
+    with pytest.raises(livesteer.Conflict):
+        water.write("bed", saved)
+    assert water.write("bed", saved, how="max").wait().status == "applied"
+
+
 def test_the_history_is_searched_by_a_named_region_or_an_outline(shared_run):
     *_, owner, ann = shared_run
     after = owner.status().logged
