@@ -65,6 +65,20 @@ def test_a_runaway_gets_only_what_the_others_leave(lane):
     assert len(of(model.waits, runaway)) > 10 * capacity / 2 / 3 / 4
 
 
+@pytest.mark.parametrize("lane", PAID)
+@pytest.mark.parametrize("apart_s", [TICK_S, 0.01, 0.03])
+def test_many_newcomers_who_ask_once_beside_their_users_runaway_are_not_taken_for_a_crowd(lane, apart_s):
+    model, light, refused = Model(lane), callers(39), []
+    model.rate, load = SHARE / 10, (callers(1), 1000, 1e-3)
+    model.run(1, load)
+    for caller in light:
+        model.ask(caller, CHEAP_S)
+        model.run(apart_s, load)
+        refused += of(model.refusals, light)
+    model.run(4, load)
+    assert not refused + of(model.refusals, light)
+
+
 def test_a_user_gets_no_more_by_opening_more_connections():
     model, many, one = Model(), callers(100, "ann"), callers(1, "bo")
     loads = (many, 3 / COST_S, COST_S), (one, 3 / COST_S, COST_S)

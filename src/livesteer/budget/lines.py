@@ -32,6 +32,7 @@ _TREND_S = 0.1  # Growth is judged over this long, and it is the wait in an over
 _LIMITED_S = 0.5  # An overload is taken to last for this long after it has cost a request.
 _RECENT_S = 5.0  # A connection's turns are forgotten by a factor of e in this long.
 _MODEST = 1 / 4  # of what the middle one of its user's waiting connections has had and asks for
+_GROUP_MAX = 64  # So many newcomers at once are no crowd, if one other connection has most of their user's work.
 _MOSTLY_NEW = 0.8  # of a user's waiting connections
 _Item = TypeVar("_Item")
 Line = deque[tuple[float, _Item]]  # with when each was queued
@@ -229,8 +230,11 @@ class Lines(Generic[_Item]):
     def _find_modest(self, user: Hashable, own: _User[_Item], now: float) -> set[Hashable]:
         had, work_of = self._turns.read, self._work_of
         works = {it: had(it, now) + len(line) * work_of(line[0][1]) for it, line in own.lines.items()}
-        most = _MODEST * median_high(works.values())
+        most = _MODEST * median_high(ordered := sorted(works.values()))
         modest = {it for it, work in works.items() if work < most}
+        if len(works) <= _GROUP_MAX and 2 * ordered[-1] > sum(ordered):  # They may outnumber a runaway.
+            firsts = [it for it, line in own.lines.items() if len(line) == 1 and it not in self._turns]
+            modest |= {it for it in firsts if works[it] < _MODEST * ordered[-1]}
         if len(own.new) >= _MOSTLY_NEW * len(works):
             most = _MODEST * self._new_turns.read(user, now)
             modest |= {it for it in works.keys() - own.new if works[it] < most and len(own.lines[it]) < _CROWD}
