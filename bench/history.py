@@ -15,7 +15,9 @@ import livesteer.aio
 from bench.tracks import FIVE
 
 GAUGES, EVERY, SHAPE = 1000, 10, (500, 500)
-RECORDS = {"tracks": 0, "history": 1, "history-apart": GAUGES}  # by load: among how many the gauges are shared out
+USERS = 40
+# By load: among how many the gauges are shared out.
+RECORDS = {"tracks": 0, "history": 1, "history-apart": GAUGES, "exercise": USERS}
 _TIMEOUT_S = 300.0
 _AT_ONCE = 50
 
@@ -42,12 +44,18 @@ async def _define(connection: Path, records: int, seed: int, row: dict[str, Any]
             except livesteer.Overloaded as error:
                 refusals.append(str(error))
 
-        gauges = {f"gauge {number}": at for number, at in enumerate(points if records > 1 else [points] * records)}
+        gauges = {f"gauge {number}": at for number, at in enumerate(_shared_out(points, records))}
+        every = 1 if records == USERS else EVERY
         for some in _in_groups(list(gauges)):
             args = {name: {"field": "depth", "at": gauges[name]} for name in some}
-            await asyncio.gather(*[define(it, run.record(it, "water", "probe", args[it], every=EVERY)) for it in some])
+            await asyncio.gather(*[define(it, run.record(it, "water", "probe", args[it], every=every)) for it in some])
         for name, (field, how) in FIVE.items():
             await define(name, water.track(name, field, how=how, shape=SHAPE))
+        for user, (x, y) in enumerate(0.9 * points[: USERS * (records == USERS)]):
+            line = {"x": "depth * u", "y": "depth * v", "start": (x, y), "end": (x, y + 500)}
+            await define(f"flux {user}", run.record(f"flux {user}", "water", "flux", line))
+            near = {"field": "depth", "region": (x, y, x + 500, y + 500)}
+            await define(f"alarm {user}", run.alarm(f"alarm {user}", "water", "max", near, above=1e6))
         row |= {"orders_refused": len(refusals)} | ({"refusal": refusals[0]} if refusals else {})
         return names
 
@@ -63,6 +71,10 @@ async def _count_and_forget(connection: Path, names: list[str], row: dict[str, A
         row["steps_missed"] = max([it.steps_missed for it in tracks], default=0)
         for some in _in_groups(names):
             await (await asyncio.gather(*map(run.forget, some)))[-1].wait()
+
+
+def _shared_out(points: np.ndarray, records: int) -> list[np.ndarray]:
+    return list(points) if records == len(points) else np.split(points, records) if records else []
 
 
 def _in_groups(names: list[str]) -> list[list[str]]:

@@ -56,6 +56,7 @@ LOADS: dict[str, dict[str, Any]] = {
     "whole-gather": {},  # beside one gather, however long it takes
     "history": {},  # beside a record of 1,000 gauges at every tenth step, and five tracks of 500x500
     "history-apart": {},  # the same, with a record for each gauge
+    "exercise": {},  # beside forty users' 25 gauges, flux and alarm at every step, and those five tracks
     "fetch": {},  # In turns, the solver blocks for a tenth of each step at which its arrays are asked for.
     "views": {},  # beside the solver's own view of nearly the whole domain, four at a time
     "tenfold": {"clients": 400, "rate": 8000},

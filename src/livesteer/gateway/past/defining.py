@@ -19,7 +19,7 @@ from livesteer.gateway.flight import Flight
 from livesteer.gateway.monitors import name_of, room_us
 from livesteer.gateway.past.finishing import LISTINGS, RESULT_BYTES_MAX, check_all_listed
 from livesteer.gateway.run_state import RunState
-from livesteer.model import params
+from livesteer.model import cover, params
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import ALARM, DEFINE, ENTRY_BYTES_MAX, RECORD, TRACK, Command
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
@@ -38,6 +38,7 @@ _BYTE_S = 1e-9  # for a node to copy and send
 _CHEAP_S, _TRIAL_S, _TIMED_FOR_S = 2e-5, 2.0, 30.0
 _TRIALS_MAX = 5
 _MARGIN = 4.0  # A busy host can make one trial so many times slower than another.
+_SAME_CORE = 0.25  # At least this part of small monitors' work is expected on the busiest core.
 _CHEAP_TRACK = 0.25  # of the room that the budget has left
 _TABLES = ("layout", "rows", "totals")  # built-in views whose value is no number
 _PICKING = ("max", "min", "probe", "line", "window", "values")  # built-in views that give values as a field holds them
@@ -163,5 +164,9 @@ def _order(
     if plan.reply_bytes > RESULT_BYTES_MAX:
         raise BadRequest(batches.too_large(plan.reply_bytes, RESULT_BYTES_MAX))
     cost_s += _BYTE_S * max(plan.reply_bytes - SMALL_REPLY_BYTES, 0) / ranks
-    cost_s *= max(run_state.allowance.crowding, 1)
-    return Command("", kind, args, parts=parts, cost_us=int(1e6 * cost_s / steps_apart))
+    crowding = max(run_state.allowance.crowding, 1)
+    cost_us = 1e6 * crowding * cost_s / steps_apart
+    if cost_us < room_us(run_state):  # It fits on its own core, and small ones seldom all have the same.
+        part = (plan.cover or cover.ALL).bit_count() / cover.SIDE**2
+        cost_us *= min(max(part, crowding / ranks, _SAME_CORE), 1.0)
+    return Command("", kind, args, parts=parts, cost_us=int(cost_us))
