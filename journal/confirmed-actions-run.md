@@ -59,3 +59,5 @@ The ranks use their own timing only where the gateway has given no price, which 
 **What held.** In the simulator, 864 schedules of a `set`, and as many of a timed handler, were all confirmed: through one gateway and three, and after a resume. On real processes with three gateways, 96 of 96 schedules of a `set` with a reaction were confirmed, and so were 48 of 48 of an undeclared handler after each gateway's restart. All 158 confirmed calls ran, six of them for alarms, though the rank was frozen for 2 s inside the handler six times. Their user then could schedule nothing with effects for 218 s.
 
 **Left.** A built-in command whose reaction has never been timed is priced at 10 ms. Twenty schedules of one with a reaction of 200 ms are all confirmed and all run, where the debts had rejected most. To allow one at a time would refuse every timetable of such writes, and a reaction has no `cost_s`.
+
+**Since then,** the ranks time each reaction, and price a built-in action at no less than its reactions. One that has never run counts as the `cost_s` that `react` now takes, or else as 250 ms. The twenty schedules now keep the 5%. A reaction of several seconds that has never run can still overrun, and a dense timetable for one that has neither run nor declared its cost is rejected.

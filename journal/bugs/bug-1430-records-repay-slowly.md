@@ -1,6 +1,8 @@
 # Bug 1430: a record that has run ahead takes half of its share for up to 100 s
 
-State: tried and failed
+State: fixed
+
+**The fix.** Records [no longer pay their credit back](../newest-yields.md). The rest of this page is about the earlier design.
 
 A model found it, reviewing the tests that had changed. The fix of [bug 942](bug-942-one-gauge-overruns-short-steps.md) caused it: release cdf9a99a never paid the credit back.
 

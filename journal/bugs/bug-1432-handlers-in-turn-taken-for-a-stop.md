@@ -1,6 +1,8 @@
 # Bug 1432: a group whose handlers are slow on different ranks is taken for a stop
 
-State: tried and failed
+State: fixed
+
+**The fix.** The sensor now [counts a period's collectives](../shared-meetings.md), and that is the bound. The test below passes. The rest of this page is about the earlier design.
 
 A model found it, trying to extend the fix of [bug 1006](bug-1006-stops-make-commands-dear.md) to solvers with `agree`. That fix caused it, with [bug 940](bug-940-stock-writes-overrun-uneven-ranks.md)'s limit on what one period can lose.
 

@@ -14,4 +14,6 @@ A model found it, testing the fix of [bug 1521](bug-1521-tracks-pay-for-a-record
 
 **Tried.** With no limit on the debt's growth, the simulated run added 18% from its 5th to its 15th second, where it had added 41. That still misses the 5%, and one stall inside a record would then cost it steps. It was not kept.
 
+**Since then,** two long periods [overdraw the monitors' account](../newest-yields.md), and the simulated record is thinned after 12 s. Its ballots are 74 steps apart, so no rule that waits for one can act within 5 s.
+
 **Test.** `test_a_record_whose_audits_are_too_expensive_is_soon_thinned`, in `tests/simulator/test_changing_cells.py`, is expected to fail from 5 s on, and passes from 20 s on.

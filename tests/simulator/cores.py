@@ -308,6 +308,8 @@ class CoreWorld(World):
                 in_ranks(board, outbox, [batches], mark, *args)
 
         def read(asked: Any, *args: Any) -> Any:
+            if asked.ask:  # A view gets its arrays before it computes, and stops there if their frame has gone.
+                in_agents(asked, *args)
             work_on(asked.questions, costs.view_s if asked.ask else self._ranks_per_core * costs.query_s)
             return in_agents(asked, *args)
 

@@ -26,6 +26,7 @@ GAP_S_MAX = 5.0
 _GAPS_TO_PAY = 2.0  # A debt is paid off over so many gaps, since one meeting says little of the next.
 # Shares of the budget. Meetings fill it up to the first, always get the second, and never keep over the third.
 _FILLED, _LEAST, _MOST = 0.7, 0.2, 0.5
+_SEEN = 0.75  # of an expensive meeting's loss, at least
 _BACKLOG_CREDIT_S = 5.0  # Gateways let users run a few seconds ahead, and holding acked commands delays everybody.
 _SHORT_GAP_S, _BACKLOG_GAP_S_MIN = 0.02, 0.5
 
@@ -73,6 +74,10 @@ class Batches:
     def billed(self, spent: Spent) -> Spent:
         """As the controller is to count it. Expensive meetings are the commands' own work."""
         return spent._replace(commands=spent.commands + spent.meetings, meetings=0.0) if self.are_expensive else spent
+
+    def rate_for_gateways(self, rate: float) -> float:
+        """A bill has only the part of an expensive meeting's loss that is seen."""
+        return _SEEN * rate if self.are_expensive else rate
 
     def steps_apart(self, step_s: float) -> int:
         return max(min(math.ceil(self.gap_s / step_s), int(GAP_S_MAX / step_s)), 1)

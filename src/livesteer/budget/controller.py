@@ -38,6 +38,7 @@ _BULK_FLOOR = 0.25  # of what threads may take, so that slow views never stop a 
 RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
 RECENT_S = 4.0  # shares are means over about this long
 _RECENT_STEPS = 16  # or so many steps. The savings and debts below are then longer in proportion.
+_SHOWN_GAPS = 3  # The status has the mean over at least so many batches of commands.
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
@@ -113,16 +114,19 @@ class Controller:
         self._spent_savings_s = 0.0  # that a flood would have to pay back
         self._recent_spent = self._shown_spent = Spent()  # The second has the hiccups too.
         self._leaps = [_Leaps() for _ in Spent._fields]
-        self._recent_s = 0.0
+        self._recent_s = self._shown_s = 0.0
         self._actions_s = 0.0  # that scheduled actions have lately taken
 
-    def settle(self, reading: Reading, budget: float, step_s: float = 0.0) -> None:
-        """End a period. `step_s` is the usual step time."""
+    def settle(self, reading: Reading, budget: float, step_s: float = 0.0, gap_s: float = 0.0) -> None:
+        """End a period. `step_s` is the usual step time, and `gap_s` the time between batches of commands."""
         before, elapsed_s, signals = self.allowance, reading.elapsed_s, reading.signals
         was_over = sum(self.recent) > budget
         stretch = recent_s(step_s) / RECENT_S
         kept = RECENT_S / (RECENT_S + elapsed_s / stretch)
-        self._shown_spent = _faded(self._shown_spent, kept, reading.spent)
+        shown_s = max(stretch * RECENT_S, _SHOWN_GAPS * gap_s)
+        shown_kept = shown_s / (shown_s + elapsed_s)
+        self._shown_spent = _faded(self._shown_spent, shown_kept, reading.spent)
+        self._shown_s = shown_kept * self._shown_s + elapsed_s
         lasting = self._without_hiccups(reading, budget, stretch)
         self._recent_s = kept * self._recent_s + elapsed_s
         self._actions_s = kept * self._actions_s + reading.actions_s
@@ -173,7 +177,7 @@ class Controller:
             period=before.period + 1,
             budget=budget,
             rate=rate,
-            shares=shares_of(self._shown_spent, self._recent_s).shown,
+            shares=shares_of(self._shown_spent, self._shown_s).shown,
             command_rate=command_rate,
             background_rate=background_rate,
             clock_s=before.clock_s + elapsed_s,

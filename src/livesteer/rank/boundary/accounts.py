@@ -22,7 +22,8 @@ from livesteer.rank.node import Node
 from livesteer.rank.publishing.publisher import Publisher
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
-_CALM = 0.7  # of the budget. While a load takes less, periods are twice as long.
+# While queries keep steering under this share of the budget, a period of long steps has more ballots, and lasts longer.
+_CALM, _CALM_BALLOTS, _CALM_S_MAX = 0.8, 7, 3.0
 _LANE_TURN_S = 3.0
 
 
@@ -101,7 +102,8 @@ class Accounts:
             reading = reading._replace(spent=commanded, drift_lost=0.0)
             self.sensor.forget_leads()
         budget = board.unnumbered(-votes[0]) or controller.allowance.budget
-        controller.settle(reading._replace(spent=rhythm.batches.billed(reading.spent)), budget, rhythm.step_s)
+        billed = reading._replace(spent=rhythm.batches.billed(reading.spent))
+        controller.settle(billed, budget, rhythm.step_s, rhythm.batches.gap_s)
         blocked = not rhythm.span_steps
         rhythm.settle(reading, controller)
         if blocked != (not rhythm.span_steps):
@@ -110,6 +112,7 @@ class Accounts:
         ballot_steps = rhythm.skipped_steps + max(lag_steps, 1)
         controller.allowance = replace(
             controller.allowance,
+            command_rate=rhythm.batches.rate_for_gateways(controller.allowance.command_rate),
             commands_step=self._voted_step,
             crowding=-votes[2],
             answer_steps=math.ceil(rhythm.answer_steps / ballot_steps) * ballot_steps,
@@ -125,10 +128,13 @@ class Accounts:
     def _plan_period(self, reading: Reading) -> float:
         if not reading.signals.watched:  # The run has budget to spare, and should change its lane soon if that ends.
             return PERIOD_S
-        controller = self.controller
-        is_calm = sum(controller.recent) < _CALM * controller.allowance.budget and controller.savings >= 1
-        factor = 2 if is_calm and reading.in_step and reading.spent.quick and not reading.signals.pressed else 1
-        return min(max(factor * _BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), factor * 2 * PERIOD_S)
+        controller, ballot_s = self.controller, reading.elapsed_s / reading.ballots
+        period_s = min(max(_BALLOTS * ballot_s, PERIOD_S), 2 * PERIOD_S)
+        share = max(sum(controller.recent), sum(reading.spent) / (reading.elapsed_s or 1.0))
+        is_calm = share < _CALM * controller.allowance.budget and controller.savings >= 1 and not reading.signals.short
+        if is_calm and reading.in_step and reading.spent.quick and not reading.signals.pressed:
+            return max(period_s, min(_CALM_BALLOTS * ballot_s, _CALM_S_MAX))
+        return period_s
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""
