@@ -67,14 +67,17 @@ class SlowViews:
         self._waiting.append((batch, link, self._loop.time() + batch.wanted_s))
         self._start_next()
 
-    def _start_next(self) -> None:
-        """The cheapest of those about the oldest frame."""
+    def _start_next(self, have_waited: bool = False) -> None:
+        """The cheapest of those about the oldest frame. One whose frame went while it waited would be wasted work."""
         while self._waiting and self._idle:
             waiting = self._waiting
             batch, link, until = waiting.pop(min(range(len(waiting)), key=lambda at: _order(waiting[at][0])))
             try:
                 self._check_wanted(link, until)
                 frame = self._answerer.frame_of(batch).apart()
+                keys = filter(None, map(frame.keys.get, batch.covers if have_waited else ()))
+                if not all([reader.holds(ref) for key in keys for reader, ref in frame.refs(key)]):
+                    raise Abort
             except Abort:
                 self._send(link, batch, None)
                 continue
@@ -143,7 +146,7 @@ class SlowViews:
         self._send(link, batch, answer, cpu_s)
         if answer is None and batch.ask:
             self._refuse_hopeless(batch.ask.view, cpu_s)
-        self._start_next()
+        self._start_next(have_waited=True)
 
     def _refuse_hopeless(self, view: str, spent_s: float) -> None:
         """A view has been given up after so long. Calls with less time left were admitted before that was known."""
