@@ -13,13 +13,13 @@ STEP_S = 0.1
 
 
 class Machine:
-    def __init__(self, monkeypatch, waits):
+    def __init__(self, monkeypatch, waits, is_crowded=False):
         self.now, self.core = 0.0, 0
         self.waits = dict(sorted(waits, reverse=True))
         monkeypatch.setattr(slack, "monotonic", lambda: self.now)
         monkeypatch.setattr(os, "sched_setaffinity", lambda _, cores: setattr(self, "core", min(cores)))
         self.slack = Slack(frozenset(range(4)))
-        self.slack.hear(waits, STEP_S)
+        self.slack.hear(waits, STEP_S, is_crowded)
 
     def step(self, spells, spell_s):
         """The core of each spell of work, and how much longer the step has become."""
@@ -46,6 +46,12 @@ def test_with_no_slack_it_takes_turns_and_the_step_loses_one_cores_share(monkeyp
 def test_it_moves_only_once_it_has_taken_enough_to_be_worth_a_move(monkeypatch):
     machine = Machine(monkeypatch, [])
     assert machine.step(12, 1.3e-4)[0] == [0] * 4 + [1] * 4 + [2] * 4
+
+
+@pytest.mark.parametrize(("least_s", "cores"), [(0.001, {0, 2}), (0.007, {0, 1, 2, 3})])
+def test_on_shared_cores_it_follows_only_waits_that_are_far_longer_than_the_least(monkeypatch, least_s, cores):
+    machine = Machine(monkeypatch, [(0, least_s), (1, least_s), (2, 0.012), (3, least_s)], is_crowded=True)
+    assert set(machine.step(4, 0.001)[0]) == cores
 
 
 def test_work_beyond_all_slack_is_spread_evenly(monkeypatch):

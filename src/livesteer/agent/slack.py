@@ -3,7 +3,8 @@
 All ranks but the slowest wait in the reduction, and mostly the same ones from step to step. That wait is their core's
 slack, and what the agent takes within it delays nobody. So it runs on the core that has most slack left in this
 step, and so takes a little from each in turn, since the step waits only for the core that is furthest overdrawn.
-Where ranks share a core, its slack is that of the one that waits least.
+Where ranks share a core, its slack is that of the one that waits least. If even the busiest core often waits, chance
+decides which one ends a step, and then an even spread costs least (journal/lean-agent.md).
 
 A transfer wants far more than the slack, so its threads take the same from every core that has ranks.
 """
@@ -16,6 +17,7 @@ from collections.abc import Iterable
 from time import monotonic
 
 _VISIT_S = 5e-4  # a move takes a fifth of this, so shorter visits cost more than they spread
+_CHANCE = 2.0  # Where ranks share cores, a wait of up to so many times the least may be chance.
 
 
 class Slack:
@@ -26,11 +28,13 @@ class Slack:
         self._step_s = self._step_ends_at = 0.0
         self._turns = 0.0  # The visits that transfers have made to cores.
 
-    def hear(self, waits: Iterable[tuple[int, float]], step_s: float) -> None:
+    def hear(self, waits: Iterable[tuple[int, float]], step_s: float, is_crowded: bool = False) -> None:
         """Each rank's core and usual wait. A core on which none was seen may have a thread of the slowest."""
         by_core = dict(sorted(waits, reverse=True))  # the least of a core's
         least_s = min(by_core.values(), default=0.0)
-        self._slack_s, self._step_s = {core: by_core.get(core, least_s) for core in self._slack_s}, step_s
+        chance_s = _CHANCE * least_s if is_crowded else 0.0
+        self._slack_s = {core: max(by_core.get(core, least_s) - chance_s, 0.0) for core in self._slack_s}
+        self._step_s = step_s
 
     def use(self, core: int, cpu_s: float) -> None:
         """Count the calling thread's time on this core, and move it on if that is due."""
