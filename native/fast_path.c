@@ -242,7 +242,7 @@ static void post_rest(const Rounds *it, const struct iovec *piece, size_t sent, 
     for (size_t skipped = sent; sent < size && !PyErr_Occurred();) {
         size_t room = least(size - sent, LOT_BYTES);
         PyObject *lot = PyBytes_FromStringAndSize(NULL, room);
-        if (!lot) return;
+        if (!lot) break;
         for (size_t filled = 0, some; filled < room; filled += some, skipped += some) {
             for (; skipped >= piece->iov_len; piece++) skipped -= piece->iov_len;
             some = least(piece->iov_len - skipped, room - filled);
@@ -251,6 +251,13 @@ static void post_rest(const Rounds *it, const struct iovec *piece, size_t sent, 
         Py_XDECREF(PyObject_CallMethod(it->link, "send_bytes", "N", lot));
         if ((sent += room) < size) called(it->between_lots);
     }
+    if (!PyErr_Occurred()) return;
+    PyObject *type, *error, *traceback; /* The peer would take later messages for the rest of this one. */
+    PyErr_Fetch(&type, &error, &traceback);
+    PyObject *transport = attribute(it->link, NAME("transport"));
+    if (transport) Py_XDECREF(PyObject_CallMethod(transport, "abort", NULL));
+    Py_XDECREF(transport);
+    PyErr_Restore(type, error, traceback);
 }
 
 static void send_messages(const Rounds *it, const Output *out, const Output *loans, double now) {

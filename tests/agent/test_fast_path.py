@@ -121,6 +121,15 @@ async def test_a_sealed_link_gets_large_answers_in_lots_between_which_the_agent_
     assert sent == list(range(256 << 10, post.link.sent_bytes, 256 << 10)) and len(sent) == 8
 
 
+async def test_an_error_between_lots_ends_the_link_so_that_no_later_bytes_complete_the_message(post):
+    post.fast_path._plain_socket = -1
+    post.fast_path._between_lots = lambda: 1 / 0
+    post.node.answer([300_000])
+    with pytest.raises(ZeroDivisionError):
+        post.fast_path.hear(post.bell)
+    assert post.link.transport.is_closing()
+
+
 @pytest.mark.parametrize("lead", [1, 3])
 async def test_a_rank_that_stays_ahead_has_its_answers_sent_with_the_others_and_its_outbox_stays_small(
     post, tmp_path, lead
