@@ -58,8 +58,6 @@ One traced run, with steps of 139 ms. So it has 1.4 times the queries of a 100 m
 
 To reach 3% would take 1,300 µs more. The largest line is now commands, at about 930.
 
-FINAL
-
 ## The wait
 
 A trace followed every query of a run whose steps took 105 ms at the median and 180 at most. Its p99 was 215 ms.
