@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from bench.record import Record
 from bench.turns import Plan
 from livesteer import commands, views
+from livesteer.compat.rules import CURRENT
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
@@ -43,6 +44,8 @@ def declare(domain: Any, cells: Any) -> list[ObjectSpec]:
 
 class Marsh:
     """One rank's `water`. It is also the target that Livesteer's built-in commands expect."""
+
+    rules = CURRENT
 
     def __init__(self, boundary: Any) -> None:
         self.spec = declare(boundary.domain, boundary.cells)[0]

@@ -15,7 +15,8 @@ def test_a_bare_turn_makes_no_call_to_livesteer(share):
     compile(source, "stencil", "exec")
     loop = source[source.index("for step in") : source.index("if step == due")].splitlines()
     calls = [line for line in loop if "steering" in line]
-    assert len(calls) >= 3 and all(line.startswith("    if steered: ") for line in calls)
+    assert len(calls) == 2 + share and any("steering.end_step(" in line for line in calls)
+    assert all(line.startswith("    if steered: ") for line in calls)
     assert source.count("steering.share(") == source.count("steering.writing(") == share
 
 
