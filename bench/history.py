@@ -51,11 +51,14 @@ async def _define(connection: Path, records: int, seed: int, row: dict[str, Any]
             await asyncio.gather(*[define(it, run.record(it, "water", "probe", args[it], every=every)) for it in some])
         for name, (field, how) in FIVE.items():
             await define(name, water.track(name, field, how=how, shape=SHAPE))
-        for user, (x, y) in enumerate(0.9 * points[: USERS * (records == USERS)]):
+
+        async def join(user: int, x: float, y: float) -> None:
             line = {"x": "depth * u", "y": "depth * v", "start": (x, y), "end": (x, y + 500)}
             await define(f"flux {user}", run.record(f"flux {user}", "water", "flux", line))
             near = {"field": "depth", "region": (x, y, x + 500, y + 500)}
             await define(f"alarm {user}", run.alarm(f"alarm {user}", "water", "max", near, above=1e6))
+
+        await asyncio.gather(*[join(user, *at) for user, at in enumerate(0.9 * points[: USERS * (records == USERS)])])
         row |= {"orders_refused": len(refusals)} | ({"refusal": refusals[0]} if refusals else {})
         return names
 

@@ -36,6 +36,7 @@ _EXTRAS = {
     "gauge_values": "{} gauge values",
     "gaps": "{} gaps",
     "steps_missed": "{} steps missed by tracks",
+    "orders_refused": "{} monitors refused",
     "refusal": "refused: {}",
     "field_copies": "{} fields of memory over bare",
 }
