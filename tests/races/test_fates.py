@@ -92,6 +92,8 @@ def test_closing_tells_of_a_handler_that_raised_behind_a_silent_agent(boot):
 def test_a_parameter_adds_no_wait_for_a_slow_reduction_and_a_handler_adds_one(boot, command, reductions):
     world = boot(toy=Knobbed, step_s=0.05, collective_s=0.05, unevenness=0.0, checkpoint_every=1000)
     user = world.user("ann").ready()
+    if reductions:  # One at each step adds 50%, so under the usual budget these commands must share them.
+        user.call(lambda run: run.set_budget(1.0))
 
     async def turn():
         await user.run["knobs"].set(gain=2.0)

@@ -1,6 +1,7 @@
 """Ranks with no reduction lose their lead when steering makes them meet. That is charged, and held to the budget."""
 
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import cache
 from unittest.mock import patch
 
@@ -9,7 +10,7 @@ import pytest
 import livesteer
 from livesteer.budget.batches import GAP_S_MAX
 from tests.simulator import cores
-from tests.simulator.test_budget import BUDGET, STATUS_ERROR
+from tests.simulator.test_budget import ACK_S, BUDGET, STATUS_ERROR
 from tests.simulator.test_monitors import done
 from tests.simulator.traffic import Stream, Team, confirmed_churn, measure
 from tests.support import unmet
@@ -55,6 +56,23 @@ def test_a_stream_of_commands_shares_meetings_and_is_all_served(rate):
         stretch = measure(world, 30)
     assert commands.served == 1 and max(commands.waits) < GAP_S_MAX + 2
     assert stretch.added < BUDGET
+    assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
+
+
+def test_commands_share_slow_reductions_of_a_solver_that_agrees_and_are_acked_at_once():
+    def add(run, _):
+        return run["row"].add("level", 1.0, region=(0, 0, 10, 1), timeout=2)
+
+    world = cores.CoreWorld(cores.Costs(step_s=0.2), "", True, ranks_per_core=1)
+    world.shape = replace(world.shape, collective_s=0.02)
+    with world:
+        world.boot()
+        world.run(5)
+        writes = Stream(Team(world, "team", 4), add, 4)
+        world.run(10)
+        stretch = measure(world, 40)
+    assert writes.served == 1 and writes.percentile(1) < ACK_S
+    assert 0.02 < stretch.added < BUDGET
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
 
 
