@@ -68,7 +68,8 @@ class BodyEncoder:
         if not command.key and command.name in MONITOR_KINDS:
             command = monitors.admit(self._run_state, command)
         is_forget = not command.key and command.name == FORGET
-        if is_forget and (why := self._run_state.expected_monitors().live[command.args["name"]].not_for(user)):
+        monitor = self._run_state.expected_monitors().live.get(command.args["name"]) if is_forget else None
+        if monitor and (why := monitor.not_for(user)):
             raise Unauthorized(why)  # The ranks test it again, since the name may change hands on its way.
         if not command.key and command.name == SCHEDULE:
             self._bills.check_debt(user, command.parts[0])
