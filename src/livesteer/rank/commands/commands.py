@@ -614,6 +614,8 @@ class Commands:
                 self._react_to_series(decode_command(self.ledger.pending[0].body))
             if may_share and not self.tentative.passed and self.ledger.applied + 1 != self.tentative.stopped_at:
                 may_share = self._share_a_vote(last)
+            if self.tentative.passed and not self._repeats.steps and self._note_passed():
+                continue
             self.verdicts.more_follow = self.ledger.applied + 1 < last and not self._repeats.steps
             if not (command := self._apply_entry(passed=self.tentative.take() if self.tentative.passed else None)):
                 continue
@@ -622,6 +624,28 @@ class Commands:
             is_timed = watch and self.runs_solver(command) and any(map(self.runs_solver, self._commands_until(last)))
             if watch and is_timed and watch.is_up():
                 last = 0
+
+    def _note_passed(self) -> bool:
+        """The short way for new entries that have run, passed their vote and have no reaction. False if none has."""
+        tentative, ledger, timeline, reactions = self.tentative, self.ledger, self.timeline, self._reactions
+        first, closing = ledger.applied, self._closing
+        reactions.ignores_stop = False
+        while tentative.passed:
+            command, result, hand_over, cost_s = tentative.passed[0]
+            if result is None or (len(tentative.passed) == 1 and reactions.follow(command.effects)):
+                break
+            tentative.take()
+            index, _, digest = astuple(ledger.advance())
+            self._names.append(name_of(client_in_log(command.user, command.client), command.seq))
+            if hand_over:
+                hand_over()
+            reactions.effects.update(("applied", *command.effects))
+            if self._plans.held:
+                self._plans.note_run(command, result)
+            receipt = Receipt(ENTRIES, index, index, short_hash(digest), timeline.step, timeline.time, *astuple(result))
+            receipt.closing, receipt.cost_s = closing, cost_s
+            self._fates.note(receipt)
+        return ledger.applied > first
 
     def runs_solver(self, command: Command) -> bool:
         """Whether it runs a handler or a reaction now."""
