@@ -491,7 +491,7 @@ class Boundary:
                 is_whole = False
         if not is_whole:
             proposal.least = None
-        elif proposal.least and not is_unchanged:  # What the solver derives in it must not keep a write that is gone.
+        elif proposal.least is not None and not is_unchanged:  # Its diagnostics must not keep a write that is gone.
             proposal.ask()
         due.last = max(due.last, self._ledger.applied + len(tentative.passed))
         self._commanding |= bool(tentative.passed)

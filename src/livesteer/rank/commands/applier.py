@@ -17,6 +17,7 @@ import logging
 import struct
 import zlib
 from collections.abc import Callable, Hashable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from typing import Any, NamedTuple
@@ -599,6 +600,9 @@ class Applier:
         return Result("applied", False, pieces or 0)
 
     def _stage(self, target: Fielded, command: Command, arguments: dict[str, Any]) -> Staged:
+        if "program" in command.args and (proposal := self.verdicts.proposal):  # `where` may read its diagnostics.
+            with suppress(Exception):  # It is asked again after the write, which may be the cure.
+                proposal.ask()
         hidden, gaps = arguments.pop("hidden", 0), arguments.pop("gaps", 0)
         with np.errstate(all="ignore"):
             staged = stage(target, command.name, **arguments)
