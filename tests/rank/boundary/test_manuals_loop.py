@@ -12,15 +12,15 @@ PAGE = "how-to/instrumenting.md"
 WAITING = """
 import pathlib, time as clock
 
-def agree(value, agree=steering.agree):
+def end_step(*given, end_step=steering.end_step, **named):
     if step == 100:
         pathlib.Path(FOLDER, f"at {step}").touch()
         while not pathlib.Path(FOLDER, f"go {step}").exists():
             clock.sleep(0.01)
     clock.sleep(0.02)
-    return agree(value)
+    return end_step(*given, **named)
 
-steering.agree = agree
+steering.end_step = end_step
 """
 
 
