@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from livesteer import Field, UsageError
-from livesteer.frames import pool
+from livesteer.budget import clock
+from livesteer.frames import copying, pool
 from livesteer.frames.reader import FrameLost
 from livesteer.model.stacks import interior
 from livesteer.rank.objects.declare import spatial_spec
@@ -96,6 +97,19 @@ def test_the_whole_copy_outlasts_frames_and_an_older_one_gives_its_memory_back(t
         for name in NAMES:
             scene.check(whole, name)
         assert scene.copies == len(NAMES) + 2
+
+
+def test_slow_copies_into_new_pages_do_not_make_frames_seem_expensive(tmp_path, monkeypatch):
+    now_s, copy = [0.0], copying.copy
+    monkeypatch.setattr(clock, "held_s", lambda: now_s[0])
+    monkeypatch.setattr(copying, "copy", lambda *arrays: now_s.append(now_s.pop() + 1) or copy(*arrays))
+    scene = Wide(tmp_path)
+    for _ in range(2):
+        scene.next(lasting=True)
+    assert scene.publisher.expected_s() < 0.01
+    for _ in range(4):  # These reuse their pages, so they show what frames do take.
+        scene.next()
+    assert scene.publisher.expected_s() >= 3
 
 
 def test_a_whole_copy_with_no_room_for_all_keeps_what_is_read_and_names_the_rest(job, tmp_path):  # noqa: F811

@@ -10,7 +10,8 @@ from livesteer.budget import clock
 from livesteer.frames.pool import Pool
 from livesteer.rank.objects.fielded import Fielded
 
-_BYTES_PER_S = 3e9  # for a field that has never been copied
+_DEVICE_BYTES_PER_S = 3e9  # for a field that has never been fetched
+_BYTES_PER_S = 7e9  # of a plain copy, on a busy machine
 _Result = TypeVar("_Result")
 
 
@@ -45,9 +46,12 @@ class FieldCosts:
         finally:
             self.spent_s[field] += max(clock.held_s() - self._pool.allocating_s - began_s, 0.0)
 
-    def learn(self, field: str) -> None:
+    def learn(self, field: str, new_bytes: int) -> None:
+        """A copy into `new_bytes` of new pages may be far slower than later ones, so it is given a usual speed."""
         spent_s = self.spent_s[field] + self._spared_s.get(field, 0.0)
+        if new_bytes:
+            spent_s = min(spent_s, self._asking_s.get(field, 0.0) + new_bytes / _BYTES_PER_S)
         self.expected_s[field], self._last_s[field] = min(spent_s, self._last_s.get(field, spent_s)), spent_s
 
     def guess(self, field: str, size: int) -> None:
-        self.expected_s.setdefault(field, size / _BYTES_PER_S)
+        self.expected_s.setdefault(field, size / _DEVICE_BYTES_PER_S)

@@ -231,10 +231,12 @@ class Showing:
             self._hold(field, None)
             self._refs[field] = _inline(array)
         else:
+            allocating_s = self._pool.allocating_s
             costs.timed(field, self._copy_unless_same, field, array, serial)
-            if not buffer and not (isinstance(owner, Mesh) and type(array) is list and _is_small(owner, field)):
+            if not buffer and ((is_remote := isinstance(array, Remote)) or _size(owner, field, array) > INLINE_BYTES):
                 self._cheap.pop(field, None)
-                return costs.learn(field)
+                is_new = self._pool.allocating_s > allocating_s and not is_remote
+                return costs.learn(field, _size(owner, field, array) if is_new else 0)
         if field not in self._cheap:
             self._cheap[field] = None
             costs.expected_s.pop(field, None)
@@ -414,8 +416,11 @@ class Showing:
         return None if bounds is None else bounds.tobytes()
 
 
-def _is_small(mesh: Mesh, field: str) -> bool:
-    return mesh.packing(field)[1] * mesh.dtypes[field].itemsize <= INLINE_BYTES
+def _size(owner: Fielded, field: str, array: Any) -> int:
+    """The bytes of its copy."""
+    if isinstance(owner, Mesh) and type(array) is list:
+        return owner.packing(field)[1] * owner.dtypes[field].itemsize
+    return int(array.nbytes)
 
 
 def _inline(array: np.ndarray) -> Ref:
