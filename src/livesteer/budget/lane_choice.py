@@ -18,8 +18,9 @@ UNWATCHED_SHARE = 0.04  # For frames that nobody has asked for, so that a hung o
 _UNWATCHED_HYSTERESIS = 1.4
 _CROWDING_SHARE = 0.5  # An agent on the ranks' cores that takes less, with its frames, is not what uses the budget up.
 
-# A reason to begin or to end frames must last for so many periods. Each has a step or more, so one odd step is none.
-_PERIODS_TO_BEGIN, _PERIODS_TO_END = 3, 2
+# A reason to change lanes must last for so many periods. Towards beginning frames, a period of one step counts as a
+# half, so one long step is no reason.
+_PERIODS_TO_CHANGE = 2
 _REST_S_MIN, _REST_S_MAX, _REST_PERIODS_MIN = 4.0, 512.0, 8
 _WARY_S = 120.0  # After agents have crowded the ranks, their answers are predicted to cost double for so long.
 
@@ -54,8 +55,8 @@ class LaneChoice:
             self._rest_share = self._rest_share or share
             is_rested = self._rest_s <= 0 or share < self._rest_share / 2
             would_fit = self._would_fit(reading, controller, share)
-            self._doubts = self._doubts + 1 if would_fit else 0.0
-            if is_rested and would_fit and (self._doubts >= _PERIODS_TO_BEGIN or not was_watched):
+            self._doubts = self._doubts + min(reading.steps / 2, 1) if would_fit else 0.0
+            if is_rested and would_fit and (self._doubts >= _PERIODS_TO_CHANGE or not was_watched):
                 self.keeps_frames, self._doubts = True, 0.0
 
     def _judge_frames(self, reading: Reading, controller: Controller, share: float) -> None:
@@ -71,7 +72,7 @@ class LaneChoice:
             self._next_rest_s = max(self._next_rest_s - elapsed_s / 4, _REST_S_MIN)
             return
         self._doubts += 1
-        if self._doubts >= _PERIODS_TO_END or share > 1:
+        if self._doubts >= _PERIODS_TO_CHANGE or share > 1:
             self.keeps_frames = False
             self._rest_s = max(self._next_rest_s, _REST_PERIODS_MIN * elapsed_s)
             self._next_rest_s = min(2 * self._rest_s, _REST_S_MAX)

@@ -1,0 +1,61 @@
+# Answering during the step, on shared cores
+
+## The problem
+
+An ordinary solver's replies waited for the next boundary, so the p99 was a whole step or more: 1,880 ms at 935 ms steps on Apart. The aim was a third of a step for steps of 500 ms or more, by default and within 5%.
+Frames were never tried there. Their estimate was three times too high, and they had every field.
+
+## What each change gains
+
+These are single runs of `python -m bench apart --work 9 --run ordinary=standard/30`, with steps of 600 to 640 ms, on a machine whose other cores were busy. The frame lane was forced and the budget lifted.
+The shares are the sensor's. A minute of turns at such steps has an interval of ± 4.6 points, so turns were of no use.
+
+| Change, added in turn | Frames, % | Agents, % | All, % | p99, ms |
+|---|---|---|---|---|
+| [Four fields of six](fields-that-are-read.md), and ten batches a step that gateways send together | 4.2 | 5.6 | 11.0 | 112 |
+| A prefetch one page ahead of the copy | 3.2 | 4.9 | 9.2 | 107 |
+| The agent's work spread evenly over its node's cores | 3.2 | 2.2 | 6.4 | 97 |
+
+Pacing was not timed by itself. The agent took 6 to 8% of one core in all three runs. It had followed the usual slack, and so put up to 41 ms of a step's 50 on one core. That is about as much as the slack varies by, so the sensor charged most of it.
+
+| Copying 488 patches of 36 by 36, with cold caches | ms |
+|---|---|
+| `memcpy` | 0.91 |
+| Streaming stores, as before | 0.78 |
+| The same with a prefetch, which was chosen | 0.56 |
+| The same with AVX-512, or four pages at once | 0.57, 0.62 |
+| Reading alone, which is the limit | 0.44 |
+| Comparing a static field with its copy | 0.85 |
+
+## The aim is missed below about a second
+
+Four ranks copy 22 MB each, which takes a core 15 to 18 ms a step. The standard load's answers, commands and upkeep take 2.7 to 3.3% in either lane. The budget aims at 4.5%, so frames fit only from steps of 1 to 1.4 s.
+By default, with the real budget:
+
+| Step, ms | Lane | Served, % | p50; p99, ms | Status, % |
+|---|---|---|---|---|
+| 597 | Boundary | 100 | 492; 964 | 3.1 |
+| 1,899 | Frames | 100 | 61; 170 | 3.8 |
+
+A copy at the limit of reading would still take 2% of a 500 ms step. These other designs were considered, and not built:
+
+| Design | Why not |
+|---|---|
+| A frame at every second step | Replies must show confirmed commands, and the load has some at every step |
+| Copying only the places that are asked about | A tenth of the queries span the domain |
+| Leaving out spare rows, and copying a static field in place of comparing it | Together they would save about a sixth of the copy |
+| Letting the agent read the solver's old array, and proving it unchanged by a digest | The digest reads every cell, which is four fifths of a copy |
+
+A lighter load, or fewer fields, fits at shorter steps. In the simulator, one field that takes 1.2% is answered from frames at 600 ms steps.
+
+## Choosing the lane
+
+Frames begin when their predicted share fits beside what the ranks' own answers are taking. Before, only the frames' share counted, and after one failure the load had to fall under 1%.
+The step that is used is the period's own, since the mean lags for many periods when steps grow shorter.
+
+`tests/simulator/test_lanes.py` changes the step tenfold four times, sweeps a frame's cost across the limit, and plants single long steps. Two rules for patience failed there:
+
+- **A time of 2.5 steps.** One long step ran up the time, and the next short one lowered the bar.
+- **Three periods.** A calm period may have four steps, so frames came back only after 12 or more.
+
+One fault was older. A slow view that had waited in an agent's queue was run although its frame had gone, and then run again. It is now refused first.
