@@ -12,12 +12,12 @@ export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 export PIP_COMPILE := 0
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-install test-lowest test-torch lint native tools warm bytecode clean
+.PHONY: demo test test-install test-lowest test-torch lint native tools amrex warm bytecode clean
 
 demo: $(VENV)/.base native
 	exec $(VENV)/bin/livesteer demo $(DEMO)
 
-test: $(VENV)/.dev tools warm bytecode
+test: $(VENV)/.dev tools amrex warm bytecode
 	$(VENV)/bin/python -m pytest -n $(WORKERS) --dist worksteal --durations 10 $(TESTS)
 
 lint: $(VENV)/.dev
@@ -40,6 +40,10 @@ test-torch: $(VENV)/.dev native
 
 tools:
 	.ci/install-tools
+
+# Only `test` needs it. It does nothing without conda, and never fails.
+amrex:
+	.ci/install-amrex
 
 # Installing compiles the kernels. This does it again if their sources have changed.
 native: | $(VENV)/bin/pip

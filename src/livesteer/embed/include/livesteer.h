@@ -76,6 +76,8 @@ int livesteer_close(void);
 int livesteer_checkpoint_together(const void **bytes, size_t *count);
 /* The same, but it waits for no other rank. Each leaves its part of the tracks in the run's folder. */
 int livesteer_checkpoint(const void **bytes, size_t *count);
+/* After livesteer_attach: false on all ranks if nobody steers or checks the run, so that it has started no Python. */
+bool livesteer_steered(void);
 /* The last boundary's step, and the index of the command that is running. Either may be NULL.
  * Outside handlers, checks and reactions, the index is only for reports, and a replay may refuse it. */
 int livesteer_progress(int64_t *step, int64_t *index);

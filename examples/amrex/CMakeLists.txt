@@ -1,0 +1,6 @@
+cmake_minimum_required(VERSION 3.18)
+project(dye C CXX)
+find_package(AMReX REQUIRED 2D)
+find_package(livesteer REQUIRED)
+add_executable(dye dye.cpp)
+target_link_libraries(dye livesteer::livesteer AMReX::amrex_2d)

@@ -1,0 +1,8 @@
+cmake_minimum_required(VERSION 3.18)
+project(levels C CXX)
+add_subdirectory(../../../examples/amrex example)
+find_package(AMReX REQUIRED)
+find_package(livesteer REQUIRED)
+list(GET AMReX_SPACEDIM -1 dim)
+add_executable(levels levels.cpp)
+target_link_libraries(levels livesteer::livesteer AMReX::amrex_${dim}d)
