@@ -2,7 +2,6 @@
 
 from livesteer.frames import receipts
 from livesteer.model.entries import BACKLOG_MAX
-from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.fates import Fates
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
@@ -27,7 +26,7 @@ def test_a_reason_that_had_no_room_is_never_replaced_by_a_false_one():
 
 
 def test_revisions_that_overrun_their_ring_are_all_kept_for_closing_and_checkpoints():
-    fates, count = Fates(Alone(), None, []), 2 * receipts.KEPT[ACTIONS]
+    fates, count = Fates(None, []), 2 * receipts.KEPT[ACTIONS]
     for number in range(1, count + 1):
         fates.note(Receipt(ACTIONS, number, number, 0, 7, None, "rejected", True, revises=True))
     assert [it.index for it in fates.outcomes() if it.revised] == [*range(1, count + 1)]
