@@ -68,7 +68,8 @@ class Batches:
         self._quiet_s = 0.0 if spent.commands else self._quiet_s + reading.elapsed_s
         if not reading.in_step and (gap_s or (is_spaced and self._quiet_s < GAP_S_MAX)):
             gap_s = GAP_S_MAX
-        is_over = self._work.owed_s and spent.commands  # Short steps then share a batch's fixed cost.
+        # Short steps share a batch's fixed cost, and relays theirs, as soon as either account is in debt.
+        is_over = (self._work.owed_s or self._meetings.owed_s) and (spent.commands or spent.meetings)
         self.gap_s = min(max(gap_s, _SHORT_GAP_S if is_over else 0.0), GAP_S_MAX)
 
     def billed(self, spent: Spent) -> Spent:

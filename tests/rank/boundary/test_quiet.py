@@ -220,7 +220,7 @@ def test_with_no_reduction_waits_after_commands_count_as_theirs_and_leave_ballot
             run.stage(float(gain))
         run.advance(0.04, trials=0)
     assert len(ballots) == 300 and run.knobs["gain"] == 290
-    assert sum(it.spent.commands for it in periods) == pytest.approx(0.005 * len(meetings), rel=0.1)
+    assert sum(it.spent.meetings for it in periods) == pytest.approx(0.005 * len(meetings), rel=0.1)
 
 
 def test_no_time_passes_and_nothing_is_counted_while_the_clock_is_stopped(run, periods):
