@@ -74,9 +74,34 @@ Now each rank sets the value by its own time first, and two words of the reducti
 
 A lone write pays about 400 µs for the code that a boundary with commands touches: the mailbox, the ballot's news, the batch and the receipts. No one function has a fifth of it. Twelve writes over the whole rank pay for fresh pages to keep their cells in.
 
+A short loop then took built-in commands out of the code for repeats, pauses and monitors. It read 71 µs before and 61 after, for each of 12 that miss the rank. Equal runs differ by as much, so that is no measured gain.
+
+## Against the targets
+
+These ran after the budget had its own account for meetings. No host was quiet. The first had a load of 50 to 70 on its other cores. On the second, Far ran beside Desk and the host kept back 0.6 to 2 cores, so the benchmark marked Desk's rows unsound.
+
+| Far, by turns | Host | Step, ms | Collectives added | Added, % | Status, % | Ack p99, ms | Confirmed p99, ms |
+|---|---|---|---|---|---|---|---|
+| Commands alone, 180 s | First | 348 | 0.00 | 2.2 ± 2.5 | 1.9 | 55 | 709 |
+| The same, three runs of 50 s | Second | 387, 389, 366 | 0.00 | 4.0 ± 2.6, 2.5 ± 3.2, 4.9 ± 6.9 | 3.1, 2.8, 2.6 | 306, 113, 69 | 933, 632, 579 |
+| The standard load, 50 s, all served | First | 355 | 0.00 | 2.1 ± 2.0 | 3.3 | 115 | 781 |
+| Commands alone with the three calls, 100 s and 70 s | First | 384, 521 | 0.55, 0.67 | 3.9 ± 6.3, -0.9 ± 10.2 | 3.9, 4.4 | 69, 58 | 1,155, 1,185 |
+
+No run added a collective to `end_step`. The limit of 2% for commands alone is not shown: no interval was narrow enough, and the second host read above it. Of the status, commands were 0.7 to 1.4 points, and the rest was upkeep and agents.
+A solver of two ranks with the three calls and 20 ms collectives applied all 140 commands in each of two runs, with 0.41 added collectives a step. It added 4.7% in one and 6.7% in the other, which misses the 5%.
+
+| Desk at 25 ms, three runs of 20 s on the second host | Added, % | Status, % | Confirmed p99, ms |
+|---|---|---|---|
+| The standard load | 5.2, 5.2, 3.9, each ± 2 to 3 | 5.1, 4.2, 4.2 | 237, 182, 110 |
+| 20 commands a second, of which 6 are refines and resets, beside the queries | 6.6, 5.4, 4.2, each ± 2 to 3 | 4.7, 5.9, 5.7 | 301, 144, 121 |
+| 500 small writes a second | 5.1, 5.6, 7.2, each ± 2 to 3 | 4.2, 4.3, 4.4 | About 1,700 to 1,900 were refused |
+
+So 500 writes a second is missed. Commands took about 2 points there, and the agents 1.4. With 20 commands a second, 11 and 40% of the queries went unserved in two of the runs.
+
 ## What went wrong
 
 - The proposal was first asked for between a write and its reaction. It then saw a half-changed state, and one that copied the solver's value to a parameter erased the write. Generated solvers found this. It is no longer asked there.
 - A request in a group ran its check again at its turn, where it could fail on one rank after the others had queued it. It now keeps what the check found before the vote.
 - A parameter that only some ranks had set ahead made the ranks' digests differ, so they compared their values in four collectives, and would have withheld them. The digest is now taken before anything runs.
+- A write's `where` could read diagnostics that the proposal makes, and saw the last step's or this step's, by when it had arrived. It now asks for the proposal first.
 - The experiment that checks first hung at first, because only the ranks that a write touched asked for the second reduction.
