@@ -49,7 +49,8 @@ We expected up to 0.9 points from running the agent on the core with most slack.
 [wait until a core is idle](sending-in-the-slack.md) costs every reply a step. An earlier prototype on a quieter host had gone from 1,222 ± 129 to 1,024 ± 160 µs by slack.
 
 So where ranks share cores, the agent now counts as slack only what a core waits beyond twice the least wait on its node. It follows a lasting imbalance, and spreads itself evenly over chance.
-Run 2 had that rule, and lost 1,092 µs. We had no quiet host on which to show its gain.
+With all of the waits taken for slack, the status charged the agents 1.4 to 1.6 points in five runs. With that rule it charged 1.1 in one run, whose loss was that of an even spread: 1,012 µs against 1,011.
+We had no quiet host on which to show a gain from following an imbalance.
 
 **A wrong turn.** Moves take a seventh of the agent's time, so for a while it stayed on a core that still had slack. Its mean fell from 962 to 884 µs a core, but the step's loss rose from 709 to 779.
 Those were two runs, and the replay agrees: one lump on the core that turns out to be last costs more than the moves. We took it back.

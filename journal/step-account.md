@@ -3,7 +3,7 @@
 ## The problem
 
 The standard load should add 3% to a 100 ms step on Apart, and its p99 should be within 100 ms of the longest step. Release f1502234 added 5.5 to 6.6%.
-**The wait meets its target, and the cost does not.** This entry covers the kernels and a rank's usual boundary. [The agent](lean-agent.md) has its own.
+**The wait met its target in traced runs, and the cost did not.** This entry covers the kernels and a rank's usual boundary. [The agent](lean-agent.md) has its own.
 
 All figures are from a virtual machine that other work kept busy, where a step's work took about 1.6 times as long as on a quiet one.
 
@@ -58,6 +58,22 @@ One traced run, with steps of 139 ms. So it has 1.4 times the queries of a 100 m
 
 To reach 3% would take 1,300 µs more. The largest line is now commands, at about 930.
 
+## By turns
+
+No host was quiet enough to time Apart by turns. The new side has other work on commands and the budget too, and its agent still took all waits for slack. No answer was wrong.
+
+| Case | Release f1502234 | Now |
+|---|---|---|
+| Apart, 70 s, side by side: step; added, %; p99, ms | 201 ms; 9.1 ± 11.0; 1,100 | 173 ms; 9.7 ± 11.9; 634 |
+| The same at 800 a second: served, % | 55 | 50 |
+| Apart on another machine, whose host kept cores back, three runs of 25 s: served, % | 33, 92, 99 | 45, 91, 52 |
+| The same: added, % | 11.1 ± 3.9, 2.4 ± 3.9, 1.7 ± 3.3 | 1.5 ± 3.0, 4.5 ± 3.2, 2.6 ± 2.1 |
+| Desk at 15 to 20 ms, three runs of 15 s: added, % | 4.3 ± 2.5, 4.4 ± 1.4, 2.4 ± 1.2 | 3.2 ± 0.5, 3.5 ± 1.0, 3.4 ± 0.9 |
+| The in-band peer in those runs | 5.0, 4.5, 4.5 | 4.8, 4.1, 3.5 |
+| Desk's p99 in ms, and the peer's | 51, 43, 39; 91, 40, 38 | 49, 38, 35; 50, 40, 35 |
+
+So 800 a second within 5%, and 2% on Desk, are missed too. Desk's steps were shorter than the target's 25 ms, and its agent is half of the charge. Nothing here changes an agent that sends little on a plain socket.
+
 ## The wait
 
 A trace followed every query of a run whose steps took 105 ms at the median and 180 at most. Its p99 was 215 ms.
@@ -72,7 +88,8 @@ A trace followed every query of a run whose steps took 105 ms at the median and 
 | The gateways had sent its last reply after | 30 | 40 |
 | The client had that after | 41 | 61 |
 
-The wait for the next boundary alone has a p99 of 139 ms. Two later runs had p99s of 246 and 316 ms, with longest steps of 173 and 267. So the p99 was 35 to 73 ms over the longest step.
+The wait for the next boundary alone has a p99 of 139 ms. Two later runs had p99s of 246 and 316 ms, with longest steps of 173 and 267. So the p99 was 35 to 73 ms over the longest step, and still 1.9 to 2.3 mean steps.
+That first run had the leaner agent, and we have no such trace of the release, so this shows where the wait is and not a gain.
 
 - Ranks leave the reduction over 14 ms, since those that have published begin their stencils, and each holds its core for 3 ms.
 - A station, three gateways, the log and all forty clients share two cores, and a boundary's replies come all at once. Large records for clients took the largest single cost out of that. A gateway's 160 µs for a reply has no part above a fifth.

@@ -149,5 +149,5 @@ class Meter:
         self._ranks_cores = frozenset([core for core, _ in waits])
         if slack := self._slack:
             # Answering from frames takes as much as the slack varies by, so on one core it would often be felt in full.
-            slack.hear([] if self._crowded and state.regular_from else waits, step_s)
+            slack.hear([] if self._crowded and state.regular_from else waits, step_s, self._crowded)
             self.spares_halos = step_s > _HALO_STEP_S_MIN and not self._crowded
