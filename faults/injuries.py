@@ -56,14 +56,13 @@ def down(stage: Stage, name: str) -> Iterator[None]:
 
 @contextmanager
 def freeze(stage: Stage, name: str) -> Iterator[None]:
-    process = _process(stage, name)
-    with suppress(psutil.NoSuchProcess):
-        process.suspend()
+    """It lasts as long as the block. So the supervisor must not end it, as one on a frozen machine couldn't."""
+    _process(stage, name)
+    stage.cluster.stop(name)
     try:
         yield
     finally:
-        with suppress(psutil.NoSuchProcess):
-            process.resume()
+        stage.cluster.cont(name)
 
 
 def cut(stage: Stage, name: str) -> AbstractContextManager[None]:
