@@ -30,3 +30,4 @@ In those runs a stopped agent, station, gateway and etcd were killed after 7.2 t
 At first a log member's supervisor used 6,200 µs a second, since psutil finds children by reading every process. The kernel's own list takes 230.
 
 `LocalCluster.stop` tells the supervisor to leave that role alone. Otherwise every older test that freezes a role would have had its fault ended early, on a slow machine.
+The fault trials froze roles by themselves, and I missed that. So a paused node's agent was restarted, and answered from its stopped ranks' frames, where the trial expected a gap. They now use `stop` too.
