@@ -35,7 +35,13 @@ By default, with the real budget:
 | Step, ms | Lane | Served, % | p50; p99, ms | Status, % |
 |---|---|---|---|---|
 | 597 | Boundary | 100 | 492; 964 | 3.1 |
+| 991 | Frames for 11 s, then boundary | **83** | 1,234; 3,030 of those served | 5.4 |
+| 1,084 | Boundary | 100 | 888; 1,724 | 2.7 |
 | 1,899 | Frames | 100 | 61; 170 | 3.8 |
+
+The run at 1,084 ms never tried frames, since its first two copies went into new pages and took up to 6.8 ms a field. Such copies are now given a usual speed.
+**The run at 991 ms had that fix, and is the worst.** Frames came to about 5%, so the ranks rightly left them. Over the next 15 s the agent was charged nearly all of its 4% of a core, against half of 3% in the other runs,
+and 17% of the queries were refused. We think that it had gone back to following the slack, since [the rule for chance](lean-agent.md) was not yet connected. The run was not repeated.
 
 A copy at the limit of reading would still take 2% of a 500 ms step. These other designs were considered, and not built:
 
