@@ -43,7 +43,6 @@ class Ballot:
         self._comm = comm
         self.frontier = self.highest = self._lowest = ledger.have
         self.forked = False
-        self.is_passing_array = False  # True if the last relay has moved a part of a large array.
         # These further words of the reduction are infinite, except between `cast` and `count`.
         self.carried = np.zeros(0)
         self._holder = 0
@@ -110,8 +109,8 @@ class Ballot:
         if self._comm.rank == self._holder:
             data = codec.encode(self._ledger.after(self._lowest, RELAY_BYTES_MAX))
         entries = _decode_entries(self._comm.broadcast(data, self._holder))
-        self.is_passing_array = bool(entries) and pass_arrays(entries[0], self._holder, self._behind)
+        is_moving = entries and pass_arrays(entries[0], self._holder, self._behind)
         if not self._ledger.full:
             self._ledger.take(entries)
         self._behind = 0
-        self._relays = 0 if self.is_passing_array else min(self._relays + 1, 8)
+        self._relays = 0 if is_moving else min(self._relays + 1, 8)

@@ -57,7 +57,6 @@ _LIKENESS_AT = _ACCOUNTS_AT + _ACCOUNTS.size
 _BALLOT_AT = _LIKENESS_AT + _LIKENESS.size
 
 _HABITS = 65536.0  # It is a float, so that a step that is a NumPy integer can't overflow.
-_RELAY_GAP_S = 0.15
 _TAKE_AGAIN_S = 0.04
 _IN_STEP_SPAN_MAX = 4
 
@@ -343,10 +342,10 @@ class Voter(Votes):
                 self._writer.floats[WORK_S] = self._sensor.work_s(in_step or not self._accounts.rhythm.span_steps)
 
     def _may_relay(self) -> bool:
-        """A relay takes two collectives, so each waits for more entries. A large array's parts are paced apart."""
-        is_paced = self._accounts.rhythm.command_steps > 1
-        gap_s = PERIOD_S if is_paced else 0.0 if self.ballot.is_passing_array else _RELAY_GAP_S
-        return (self._reductions - self._relayed_at) * self._ballots_apart_s() >= gap_s
+        """A relay takes two collectives, so while commands are over their rate each waits for more entries."""
+        rhythm = self._accounts.rhythm
+        ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + 1)
+        return rhythm.command_steps == 1 or (self._reductions - self._relayed_at) * ballots_apart_s >= PERIOD_S
 
     def _ballots_apart_s(self) -> float:
         rhythm = self._accounts.rhythm
