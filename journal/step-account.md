@@ -57,6 +57,7 @@ One traced run, with steps of 139 ms. So it has 1.4 times the queries of a 100 m
 | **All** | **5,490, or 3.9%** | **1,460** | The step lost 4.0 to 4.6%, and the status read 5.0 |
 
 To reach 3% would take 1,300 µs more. The largest line is now commands, at about 930.
+A later run was worse: 5,370 µs of a 119 ms step, or 4.5%, with a status of 5.5. Its p99 was 279 ms, and its longest step 265.
 
 ## By turns
 
