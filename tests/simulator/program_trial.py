@@ -279,7 +279,8 @@ class ProgramTrial(Trial):
             if "skipped" in (told.status, now.status) or told.status == "not_applied":
                 continue
             require(now.step == told.step, "told", f"a client was told {told}, and the history has {now}")
-            may_change = self._has_skipped and (told.status in RAN or told.index in retried) and now.revised
+            now_applies = told.index in retried and now.status == "applied"
+            may_change = self._has_skipped and (told.status in RAN or now_applies) and now.revised
             require(now.status == told.status or may_change, "told", f"{told} became {now}")
 
     def _check_replies(self) -> None:
