@@ -89,6 +89,7 @@ These ran after the budget had its own account for meetings. No host was quiet. 
 
 No run added a collective to `end_step`. The limit of 2% for commands alone is not shown: no interval was narrow enough, and the second host read above it. Of the status, commands were 0.7 to 1.4 points, and the rest was upkeep and agents.
 A solver of two ranks with the three calls and 20 ms collectives applied all 140 commands in each of two runs, with 0.41 added collectives a step. It added 4.7% in one and 6.7% in the other, which misses the 5%.
+After a later change to that account, three runs added 4.1, 3.9 and 4.1%, with a status of 5.1, 4.4 and 5.4. The first two took only 135 commands. Meetings still filled most of the budget, and the third run showed an ack being held near its end.
 
 | Desk at 25 ms, three runs of 20 s on the second host | Added, % | Status, % | Confirmed p99, ms |
 |---|---|---|---|
