@@ -15,7 +15,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 | Who answers when copying a step costs too much? | [Answering in the ranks](boundary-lane.md) |
 | Which array is a field, and what if the solver's word is untrue? | [A changing field is a function](bindings-are-functions.md); [Auditing what the solver states](audits.md) |
 | How is a query routed while patches move? | [The flood: why moving patches costs the tree nothing](flood.md); [Answering around slow and silent nodes](tree.md) |
-| How do all ranks apply a command at one step? | [What the ballot compares](ballot.md); [The ranks decide a command's fate](commands-outcomes.md) |
+| How do all ranks apply a command at one step? | [What the ballot compares](ballot.md); [Commands ride the solver's reduction](riding-the-reduction.md); [The ranks decide a command's fate](commands-outcomes.md) |
 | How does an acked command survive? | [The log: one state machine, three stores, and taking turns](log-state-machine.md); [One live attempt, and acks as evidence](attempts.md) |
 | What does a resume repeat? | [The log states each fact, and what disagrees stops](history-states-facts.md) |
 | How is the 5% kept, and whose request goes next? | [A budget that measures](measured-budget.md); [One scheduler, in which nobody pays for another's request](fair-scheduler.md) |
@@ -25,6 +25,10 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Frames and the boundary
 
+- [Answering during the step, on shared cores](answering-during-the-step.md)
+- [Frames hold the fields that are read](fields-that-are-read.md)
+- [What is left of a step's cost and of the wait, on Apart](step-account.md)
+- [A leaner agent, and where it runs among ranks that share cores](lean-agent.md)
 - [Reading a solver's arrays in place](frames-in-place.md)
 - [A frame at every step](frames-every-step.md)
 - [Reading private arrays in place, and why it isn't offered](private-arrays-in-place.md)
@@ -49,6 +53,9 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## The budget
 
+- [What steering costs on busy cores, and what refusals save there](busy-cores.md)
+- [Commands share their meetings, for every solver](shared-meetings.md)
+- [The newest monitor yields first](newest-yields.md)
 - [What the sensor missed, and what the controller let through](critical-path.md)
 - [Costs that come once, stolen time, and other causes of needless refusals](costs-that-come-once.md)
 - [What ranks lose by meeting](meetings.md)
@@ -60,6 +67,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## The tree, and scale
 
+- [One call on Row: do real links agree with Far?](row.md)
+- [Losing a station, gateway, agent or cell at peak load](failover-at-peak.md)
 - [From two machines to 128](scale.md)
 - [The run on 1,000 machines](full-size.md)
 - [A step's answers come all at once](boundary-burst.md)
@@ -71,6 +80,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Solvers and their meshes
 
+- [The end of a step in C and Fortran, and what tested it](compiled-end-of-step.md)
+- [A compiled solver that nobody steers](unsteered-solvers.md)
 - [Unstructured cells](unstructured-cells.md)
 - [Stretched and staggered grids](staggered-grids.md)
 - [Kernels ask a device for places](device-arrays.md)
@@ -109,6 +120,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Commands
 
+- [One write](one-write.md)
+- [Conflicts, a history that can be searched, and owners](conflicts.md)
 - [Staging with a relay for stragglers, or relaying always](relay.md)
 - [The ranks agree before a command acts](commands-agreeing.md)
 - [`applied` must mean that the input arrived](inputs-that-arrive.md)
@@ -157,6 +170,9 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Launching
 
+- [Restarting a frozen role](watchdog.md)
+- [Disks that hang, fill or turn slow](hung-disks.md)
+- [What the health check measures](health.md)
 - [The solver ends first, and steering last](launch-ending.md)
 - [The topology is data: replacing a host while the run goes on](topology.md)
 - [Resuming with nobody awake](restarts.md)
@@ -223,6 +239,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Checks and reviews
 
+- [Testing the one call for the end of a step](end-of-step-testing.md)
 - [The simulator generates solver programs](generated-programs.md)
 - [Laying the tests out by subject](tests-layout.md)
 - [A query's states, and files that had outgrown one job](query-states.md)
