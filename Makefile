@@ -12,13 +12,18 @@ export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 export PIP_COMPILE := 0
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-install test-lowest test-torch lint native tools amrex warm bytecode clean
+.PHONY: demo test test-quick test-install test-lowest test-torch lint native tools amrex warm bytecode clean
 
 demo: $(VENV)/.base native
 	exec $(VENV)/bin/livesteer demo $(DEMO)
 
 test: $(VENV)/.dev tools amrex warm bytecode
 	$(VENV)/bin/python -m pytest -n $(WORKERS) --dist worksteal --durations 10 $(TESTS)
+
+# For everyday use: the main path and the named races. It leaves out long seeded batches, browsers and most whole runs.
+QUICK = model wire tree frames views commands budget agent station gateway client front export races
+test-quick:
+	$(MAKE) test TESTS="$(addprefix tests/,$(QUICK))"
 
 lint: $(VENV)/.dev
 	$(VENV)/bin/ruff check .
