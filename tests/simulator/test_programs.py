@@ -63,6 +63,7 @@ def watch_calls(monkeypatch: pytest.MonkeyPatch, module: ModuleType) -> set[str]
 
 
 FRUITFUL = (191, *range(65, 97))  # These are tried early, since they reach the rarest branches.
+ONE_CALL_ONLY = {"Plans.set_early", "Plans.put_back_early", "Plans.note_early", "Plans._assign"}
 
 
 def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_branches(monkeypatch):
@@ -71,7 +72,7 @@ def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_bran
     for result in map(trial, dict.fromkeys([*range(SEEDS_MIN + 1), *FRUITFUL, *range(SEEDS_MAX)])):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
         marks |= result.marks
-        missing = (RARE - marks).union(*unreached)
+        missing = (RARE - marks).union(*unreached) - ONE_CALL_ONLY
         if result.seed >= SEEDS_MIN and not missing:
             break
     assert not missing
@@ -91,6 +92,16 @@ def test_solvers_that_end_a_step_in_one_call_agree_with_the_history_in_either_fo
         assert not result.kind, f"see `python -m tests.simulator --one-call --tell {seed}`\n{result.detail}"
         marks |= result.marks
     assert {"one call, then three calls", "three calls, then one call", "failed in handler"} <= marks
+
+
+def test_solvers_that_end_a_step_in_one_call_reach_the_code_that_only_they_use(monkeypatch):
+    unreached = watch_calls(monkeypatch, plans)
+    assert unreached >= ONE_CALL_ONLY
+    for seed in range(ONE_CALL_SEEDS):
+        trial(seed, one_call=True)
+        if not unreached & ONE_CALL_ONLY:
+            break
+    assert not unreached & ONE_CALL_ONLY
 
 
 ONE_CALL_BUGS = {
