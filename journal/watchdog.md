@@ -31,3 +31,11 @@ At first a log member's supervisor used 6,200 µs a second, since psutil finds c
 
 `LocalCluster.stop` tells the supervisor to leave that role alone. Otherwise every older test that freezes a role would have had its fault ended early, on a slow machine.
 The fault trials froze roles by themselves, and I missed that. So a paused node's agent was restarted, and answered from its stopped ranks' frames, where the trial expected a gap. They now use `stop` too.
+
+## Two false kills that a test found
+
+**A job that was suspended again and again lost all three log members at once.** It ran for 0.2 s in every 2.4 s, and its supervisors were continued first.
+A look was overdue at each continuation, and found the keeper still stopped. A keeper has no beat to clear that count. SIGCONT now puts the next look off by 2 s.
+
+**Only the main thread's state was read.** A loop that slept while it waited for another thread was idle, if that thread got under 5% of a core. Now all threads must sleep or be stopped.
+Reading found this one, and a test shows it. Roles that were starved to under 2% of a core for 21 s were not killed even before.

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 
 import psutil
@@ -73,6 +75,17 @@ def test_a_loop_that_waits_for_a_busy_thread_is_not_frozen(program):
         assert looks(dog, process, 1) == [False]
 
 
+def test_a_loop_that_waits_for_a_starved_thread_is_not_frozen(program):
+    """These looks are so close together that the thread gets almost no CPU time between them."""
+    code = """import hashlib, threading
+threading.Thread(target=hashlib.pbkdf2_hmac, args=['sha1', b'', b'', 1 << 30]).start()
+threading.Event().wait()"""
+    dog, process = Watchdog(), program(code, psutil.STATUS_SLEEPING)
+    wait_until(lambda: sum(it.user_time for it in process.threads() if it.id != process.pid) > 0.05)
+    serving(dog)
+    assert not any(looks(dog, process, 10 * IDLE_LOOKS_MAX))
+
+
 def test_a_log_member_or_a_starting_role_is_frozen_only_if_it_or_its_child_is_stopped(program):
     code = "import subprocess; subprocess.run(['sleep', '600'])"
     dog, keeper = Watchdog(), program(code, psutil.STATUS_SLEEPING)
@@ -107,3 +120,21 @@ def test_frozen_roles_come_back_with_no_person_and_a_suspended_one_is_left_alone
             roles["agent"].suspend()
             until(lambda: "agent0 was frozen" in site.output("agent"), "the agent's restart")
             assert run["tally"].command("note", number=3).wait().index == 3
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
+def test_a_job_that_is_suspended_again_and_again_keeps_its_log_member(tmp_path):
+    """Jobs take turns so under gang scheduling. A supervisor that is continued first finds its role still stopped."""
+    with deployment(tmp_path) as site:
+        site.init("--gateway-hosts", "127.0.0.1,127.0.0.1,127.0.0.1")
+        supervisor = psutil.Process(site.role("log", "--index", 0, "--supervise").pid)
+        until(lambda: "keeping etcd running" in site.output("log"), "the member")
+        (keeper,) = supervisor.children()
+        for _ in range(IDLE_LOOKS_MAX + 1):
+            keeper.suspend()
+            supervisor.suspend()
+            time.sleep(watchdog.LOOK_S)
+            supervisor.resume()
+            time.sleep(0.2)
+            assert "was frozen" not in site.output("log")
+            keeper.resume()

@@ -105,6 +105,7 @@ class Supervisor:
         self._private = [*private, self._woken, wake, *([control.fileno()] if control else [])]
         signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.signal(signal.SIGCONT, self._watchdog.put_off)
         for number in roles.END_SIGNALS:
             signal.signal(number, self._signalled)
         system.adopt_orphans()
@@ -190,7 +191,7 @@ class Supervisor:
             system.die_with(parent)
             os.setsid()
             signal.set_wakeup_fd(-1)
-            for number in (signal.SIGCHLD, *roles.END_SIGNALS):
+            for number in (signal.SIGCHLD, signal.SIGCONT, *roles.END_SIGNALS):
                 signal.signal(number, signal.SIG_DFL)
             signal.pthread_sigmask(signal.SIG_UNBLOCK, roles.END_SIGNALS)
             for descriptor in self._private:

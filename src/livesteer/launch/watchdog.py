@@ -2,7 +2,7 @@
 
 A role's event loop sets a byte that it shares with its supervisor, which looks at the byte and clears it.
 Silence is counted in looks, never by the clock, so a job that is suspended as a whole has none counted against it.
-A silent role that is stopped or asleep is frozen after a few looks. One that computes has far longer, in CPU time.
+A silent role whose threads all sleep or are stopped is frozen after a few looks. One that computes has far longer.
 One that waits for a core, a disk or a debugger is left alone, since its successor would wait too.
 
 A role beats only once it serves, since its start may take long, and etcd's keeper never does, since it uses its disk.
@@ -56,9 +56,8 @@ class Heartbeat:
         cpu_s = sum(process.cpu_times()[:2])
         first_s, last_s = self._cpu_s or (cpu_s, cpu_s)
         self._cpu_s = [first_s, cpu_s]
-        is_idle = (
-            process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_SLEEPING) and cpu_s < last_s + _WORKING_CPU_S
-        )
+        states = {psutil.Process(it.id).status() for it in process.threads()}  # The loop may wait for any of them.
+        is_idle = states <= {psutil.STATUS_STOPPED, psutil.STATUS_SLEEPING} and cpu_s < last_s + _WORKING_CPU_S
         self._idle_looks = self._idle_looks + 1 if is_idle else 0
         return self._idle_looks >= IDLE_LOOKS_MAX or cpu_s > first_s + CPU_S_MAX
 
@@ -84,9 +83,13 @@ class Watchdog:
         heartbeat.reset(has_beaten=False)
         return heartbeat
 
+    def put_off(self, *_: object) -> None:
+        """After each look, and when the supervisor is continued, since its roles may still be waiting to be."""
+        self.due_at = time.monotonic() + LOOK_S
+
     def frozen(self, pids: dict[str, int]) -> list[str]:
         """Look at the running roles, which are given by name."""
-        self.due_at = time.monotonic() + LOOK_S
+        self.put_off()
         found = []
         for name, pid in pids.items():
             with suppress(psutil.Error):
