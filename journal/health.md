@@ -17,3 +17,11 @@ Those thresholds were not tuned.
 
 The histograms are plain lists, which become Prometheus's families only at a scrape. That library's own histogram takes a lock for each value, and would have to be imported at each restart.
 They time a request inside the gateway, so they miss the network and a client's failover.
+
+## Two wrong answers that a test found
+
+**A gateway that restarted out of reach of every node passed the check,** while each query timed out. Its state was `waiting`, as before a run's start.
+The log can't tell those apart, since a first attempt logs nothing. Agents are timed even with no ranks, so a waiting gateway now fails while it hears none, unless the log is sealed.
+
+**One user's flood failed the check if the others were idle,** since one of one is most. That is usual for commands. A lone user now counts only if all requests were refused.
+The price is that a run whose people share one token passes while some of their requests are served.

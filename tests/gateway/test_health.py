@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -9,6 +10,7 @@ from livesteer.gateway.waits import BOUNDS_S, SPAN_S, Waits
 from livesteer.model.errors import Overloaded
 from livesteer.wire import api
 from tests.races.conftest import boot  # noqa: F401
+from tests.simulator.world import Shape, World
 
 ACK, REFUSAL = api.Ack(1, 1), api.Failure.of(1, Overloaded("busy", 1.0))
 
@@ -29,6 +31,14 @@ def test_refusals_count_once_most_users_have_had_them_for_a_while():
     serve(waits, 5.1 * SPAN_S, 2 * SPAN_S, refused={0, 1, 2})
     assert "most users" in waits.shortage(7.1 * SPAN_S)
     assert not waits.shortage(9.5 * SPAN_S)  # Nobody asks any more.
+
+
+@pytest.mark.parametrize(("responses", "counts"), [([ACK, REFUSAL, REFUSAL], False), ([REFUSAL], True)])
+def test_a_user_who_floods_while_the_others_are_idle_counts_only_if_nothing_is_served(responses, counts):
+    waits = Waits("commands")
+    for tick in range(round(30 * SPAN_S)):
+        waits.note("ann", responses[tick % len(responses)], tick / 10, tick / 10)
+    assert bool(waits.shortage(3 * SPAN_S)) == counts
 
 
 @given(st.lists(st.floats(0, 400), max_size=30))
@@ -60,3 +70,30 @@ def test_a_lost_station_is_no_failure_and_a_lost_agent_is(boot):  # noqa: F811
     world.start("agent1")
     world.run(1)
     assert not watch(world, 1)
+
+
+@pytest.mark.parametrize("lost", ["station", "agent"])
+def test_a_gateway_that_starts_out_of_reach_of_every_node_fails_the_check(boot, lost):  # noqa: F811
+    """It can't tell a run that it has never heard from one that has yet to begin."""
+    world = boot()
+    names = [it for it in world.names if it.startswith(lost)]
+    for name in (*names, "gateway0"):
+        world.kill(name)
+    for name in (it for it in world.names if it.startswith("station") and it not in names):
+        world.kill(name)
+        world.start(name)
+    world.start("gateway0")
+    world.run(5)
+    assert watch(world, 1) == {"this gateway can reach none of the run's nodes"}
+    for name in names:
+        world.start(name)
+    world.run(5)
+    assert not watch(world, 1)
+
+
+def test_roles_that_wait_for_the_first_ranks_pass_the_check():
+    with World(Shape()) as world:
+        for name in world.names:
+            world.start(name)
+        world.run(3)
+        assert not watch(world, 1)

@@ -143,7 +143,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         may_pause=cluster.allow_pause,
         unsaved=gateway.unsaved(),
         leaving_out=gateway.past.leaving_out(),
-        unserved=_unserved(gateway, state, stoppages, now),
+        unserved=_unserved(gateway, state, survey, stoppages, now),
         versions={name: it.version for name, it in releases.items()},
     )
 
@@ -187,11 +187,13 @@ def _losses(run_state: RunState, state: str, roles: dict[str, str], now: float) 
     return losses
 
 
-def _unserved(gateway: Source, state: str, stoppages: list[str], now: float) -> list[str]:
+def _unserved(gateway: Source, state: str, survey: Survey, stoppages: list[str], now: float) -> list[str]:
     """A lost station or log member costs users nothing, and nor does a node that is back before queries give it up."""
     run_state = gateway.run_state
     is_passing = state != "dead" and run_state.heard != run_state.everyone and not run_state.given_up(now)
     losses = [] if is_passing else _losses(run_state, state, {}, now)
+    if state == "waiting" and not (survey.nodes or gateway.log.sealed):  # It may have restarted during the run.
+        losses = ["this gateway can reach none of the run's nodes"]
     return [*filter(None, [*losses, *stoppages, *(it.shortage(now) for it in gateway.waits().values())])]
 
 

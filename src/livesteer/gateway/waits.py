@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Hashable
+from collections.abc import Collection, Hashable
 
 from livesteer.model.errors import Overloaded, Unavailable
 from livesteer.wire import api
@@ -49,7 +49,7 @@ class Waits:
         if now > self._ends_at:
             self._move_on(now)
         spans = self._spans[1:]
-        if len(spans) == 2 and all(2 * sum(10 * bad > all_ for all_, bad in it.values()) > len(it) for it in spans):
+        if len(spans) == 2 and all(_is_short(it.values()) for it in spans):
             return f"most users have had over a tenth of their {self._noun} refused for {2 * SPAN_S:g} s"
         return ""
 
@@ -57,3 +57,8 @@ class Waits:
         earlier = self._spans[:2] if now < self._ends_at + SPAN_S else []
         self._spans = [defaultdict(lambda: [0, 0]), *earlier]
         self._ends_at = (self._ends_at if earlier else now) + SPAN_S
+
+
+def _is_short(users: Collection[list[int]]) -> bool:
+    """A lone user who is served in part may be flooding."""
+    return 2 * sum(10 * bad > all_ if len(users) > 1 else bad == all_ for all_, bad in users) > len(users)
