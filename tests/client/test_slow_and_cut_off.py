@@ -1,8 +1,6 @@
 """Clients that are slow themselves, or whose gateway is."""
 
 import gc
-import os
-import signal
 import sys
 
 import numpy as np
@@ -62,15 +60,15 @@ async def test_an_upload_leaves_a_gateway_that_pauses(start_cluster, monkeypatch
         def open_and_pause(remote, *args):
             stream = opened(remote, *args)
             if not paused:
-                paused.append(cluster.pid(f"gateway{ports.index(remote._places[0].address)}"))
-                os.kill(paused[0], signal.SIGSTOP)
+                paused.append(f"gateway{ports.index(remote._places[0].address)}")
+                cluster.stop(paused[0])
             return stream
 
         monkeypatch.setattr(Remote, "_open", open_and_pause)
         try:
             assert (await run["water"].scatter("rain", np.ones((1000, 1000)), timeout=60)).index == 1
         finally:
-            os.kill(paused[0], signal.SIGCONT)
+            cluster.cont(paused[0])
 
 
 def test_a_gather_that_lacks_a_node_is_pinned_again_through_another_gateway(start_cluster, monkeypatch):

@@ -151,6 +151,7 @@ def test_closing_applies_what_only_a_frozen_gateways_log_file_has(cluster, freez
         with freezing_the_agent(cluster):
             _, ticket = run["knobs"].set(gain=3), run["knobs"].set(gain=4)
         if member:  # the first that rank 0 asks; it stays frozen
+            os.kill(cluster.signal("log0", signal.SIGSTOP), signal.SIGCONT)  # which keeps the watchdog away
             os.kill(etcd_pid(cluster.cluster, cluster.data("log0"), 0), signal.SIGSTOP)
         for name in gateways:
             cluster.signal(name, signal.SIGSTOP)
