@@ -214,6 +214,21 @@ def test_a_forcing_has_its_place_from_the_moment_that_it_is_sent(cluster, page, 
         assert run["breach"].values().value["inflow"] == 50
 
 
+def test_a_forcing_keeps_its_place_while_a_restarted_gateway_has_yet_to_hear_of_the_objects(cluster, page):
+    first, second = Console(page).open(cluster), Console(page.context.new_page()).open(cluster)
+    cluster.hold("gateway0")
+    force(first)
+    send(second, 50, "another tab is still sending follow")
+    cluster.stop("agent0")
+    try:
+        with page.expect_response("**/api/console/series", timeout=60_000):
+            cluster.release("gateway0")
+    finally:
+        cluster.cont("agent0")
+    second.shows("#fate", "#2 applied")
+    first.shows("#fate", "#1 follow applied")
+
+
 def test_a_waiting_forcing_can_be_withdrawn_and_outlasts_a_reload(cluster, page):
     console = Console(page).open(cluster)
     page.route("**/api/console/series", lambda it: it.abort())

@@ -47,8 +47,6 @@ def answer(gateway: Gateway, holder: Holder, request: api.AskTiles) -> api.Tiles
 
 
 def _issue(gateway: Gateway, holder: Holder, request: api.AskTiles) -> api.Tiles:
-    if not gateway.run_state.published:
-        raise Unavailable("this gateway has not heard of the run's objects yet")
     spec, (low, high) = gateway.run_state.spec(request.object), request.limits
     if "window" not in spec.traits.views or not spec.crs:
         raise BadRequest(f"tiles need a mesh that declares a crs, and {spec.name} is none")

@@ -13,7 +13,7 @@ from livesteer.model.catalogue import FORMER_MAX, query_key
 from livesteer.model.cluster import Cluster
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import DEFINE, Command
-from livesteer.model.errors import BadRequest, Resumed
+from livesteer.model.errors import BadRequest, Resumed, Unavailable
 from livesteer.model.grid import grid_of
 from livesteer.model.monitors import Monitors
 from livesteer.model.spec import ObjectSpec
@@ -212,6 +212,8 @@ class RunState:
         return self.stuck or (mark is not None and self.ends_with(self.mark or mark))
 
     def spec(self, name: str) -> ObjectSpec:
+        if name not in self.specs and not self.published:  # To say that there is no such object would be final.
+            raise Unavailable("this gateway has not heard of the run's objects yet")
         if name in self.disputed:
             raise BadRequest(f"ranks have declared {name!r} differently; they must all declare it alike")
         if name not in self.specs:
