@@ -14,7 +14,8 @@ from livesteer.front import tokens
 from livesteer.model.entries import Command
 from livesteer.model.monitors import Monitor, Monitors
 from tests.races.support import restart_ranks
-from tests.races.test_schedules import Timed, done
+from tests.races.test_resumes import resume_to
+from tests.races.test_schedules import Timed, done, run_to
 from tests.simulator.toy import PATCHES
 
 PROBE = ("row", "probe", {"field": "level", "at": (0.5, 0.5)})
@@ -298,3 +299,27 @@ def test_owners_conflicts_and_notes_outlive_a_resume_and_all_gateways(boot, monk
     assert active(bob) == [("record", "gauge", "ann")]
     with pytest.raises(Unauthorized):
         bob.call(lambda run: run.forget("gauge"))
+
+
+def test_a_conflict_with_a_command_that_has_yet_to_apply_holds_back_no_command_and_no_list(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(bob, lambda run: run.record("gauge", *PROBE))
+    seen = values(bob)
+    world.job.kill()
+    waiting = ann.call(opening(3)).index
+    assert conflict(bob, opening(4, based_on=seen)) == [waiting]
+    assert [it.name for it in bob.call(lambda run: run.orders())] == ["gauge"]
+    assert bob.call(lambda run: run.forget("gauge")).index == waiting + 1
+
+
+def test_a_conflict_with_a_command_that_never_applies_leaves_the_ended_run_readable(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    run_to(world, 60)
+    late = done(ann, opening(3)).index
+    world.job.kill()
+    assert conflict(bob, opening(4, based_on=0)) == [late]
+    resume_to(world, None, 20)
+    assert bob.call(lambda run: run.outcome(late)).status == "not_applied"
+    assert values(bob).index == values(person(world, "cy")).index == 0

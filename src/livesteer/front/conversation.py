@@ -71,7 +71,7 @@ class Conversation:
 
     def added_to(self, seen: api.Seen) -> api.Seen:
         """What a client says that it has seen, and what this connection has."""
-        return seen.then(self._seen.attempt, self._seen.step, self._seen.index)
+        return seen.then(self._seen.attempt, self._seen.step, self._seen.index, self._seen.awaited)
 
     def note_step(self, attempt: int, step: int) -> None:
         """Of an answer that did not pass through here."""

@@ -76,13 +76,14 @@ class Seen(Struct, frozen=True, array_like=True):
     attempt: int = 0
     step: int = -1
     index: int = 0  # This is the last of its commands that it knows to be applied. It waits for that after a resume.
+    awaited: int = 0  # It has had a conflict with this entry, which may never apply. Only queries wait for that.
 
-    def then(self, attempt: int, step: int, index: int) -> Seen:
+    def then(self, attempt: int, step: int, index: int, awaited: int = 0) -> Seen:
         """Once that has been seen too."""
         if attempt < self.attempt or (attempt == self.attempt and step < self.step):
             attempt = self.attempt
             step = self.step
-        return Seen(attempt, step, index if index > self.index else self.index)
+        return Seen(attempt, step, index if index > self.index else self.index, max(awaited, self.awaited))
 
     def _raised_to(self, attempt: int, step: int) -> Seen:
         """A step of the past doesn't tell its reader that the run has gone back, so it never lowers what was seen."""
@@ -103,7 +104,7 @@ class Seen(Struct, frozen=True, array_like=True):
                 return self.then(response.attempt, response.outcome.step, 0)
             return self.then(0, -1, response.outcome.index)
         if kind is Failure and response.entries:  # The client will look again, and must then be shown these.
-            return self.then(0, -1, response.entries[-1].index)
+            return self.then(0, -1, 0, response.entries[-1].index)
         if kind is Status and response.state in ("running", "paused"):  # It has been told of any resume.
             return self.then(response.attempt, -1, 0)
         return self
