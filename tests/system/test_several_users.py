@@ -7,6 +7,7 @@ from urllib.parse import urlencode
 
 import numpy as np
 import pytest
+import shapely
 
 import livesteer
 from livesteer.front import tokens
@@ -79,6 +80,14 @@ def test_a_line_reaches_one_coarsest_cell_and_only_a_gather_that_is_set_is_its_o
     with pytest.raises(livesteer.Conflict):
         water.write("bed", saved)
     assert water.write("bed", saved, how="max").wait().status == "applied"
+
+
+def test_a_polygons_ring_is_a_line(shared_run):
+    *_, ann = shared_run
+    ring = shapely.box(*ann["water"].domain).buffer(-1000.0).exterior
+    dike = ann["water"].write("bed", -5.0, region=ring, how="max")
+    assert dike.wait().status == "applied"
+    assert ann.history(limit=1)[0].command.args["region"]["type"] == "LineString"
 
 
 def test_the_history_is_searched_by_a_named_region_or_an_outline(shared_run):

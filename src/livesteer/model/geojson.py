@@ -105,10 +105,10 @@ class _Reader:
                 self.take(member, depth + 1)
         else:
             self.passed_over = f"a region must be made of polygons, and a GeoJSON {brief(kind)} is not one"
-            if kind in LINES:
+            if kind in (*LINES, "LinearRing"):  # Shapely has that name for a closed line.
                 self.passed_over += f"; {LINES_ONLY_FOR}"
                 given = item.get("coordinates")
-                self.lines.extend([given] if kind == LINES[0] else self._members(given, "a MultiLineString"))
+                self.lines.extend(self._members(given, "a MultiLineString") if kind == LINES[1] else [given])
             elif kind not in ("Point", "MultiPoint"):
                 raise BadRequest(self.passed_over)
 
