@@ -77,19 +77,20 @@ export function brief(value, digits = 6) {
   if (Array.isArray(value))
     return value.length > 8 ? `${value.length} values` : `[${value.map((it) => brief(it, digits)).join(", ")}]`;
   if (value.$floats) return brief(value.$floats, digits);
-  if (value.coordinates) return polygonWords(value.coordinates);
+  if (value.coordinates) return shapeWords(value);
   if (Array.isArray(value.features)) return count(value.features.length, "feature");
   return Object.entries(value)
     .map(([name, item]) => `${name}: ${brief(item, digits)}`)
     .join(", ");
 }
 
-function polygonWords(coordinates) {
+function shapeWords({ type, coordinates }) {
+  const shape = /LineString$/.test(type) ? "line" : "polygon";
   const pointsIn = (list) => (!Array.isArray(list) ? [] : Array.isArray(list[0]) ? list.flatMap(pointsIn) : [list]);
   const points = pointsIn(coordinates);
   const along = (axis) => points.map((point) => point[axis]);
   const [x, y] = [0, 1].map((axis) => extremes(along(axis)).map((edge) => number(edge, 7)));
-  return points.length ? `polygon within x ${x.join(" to ")}, y ${y.join(" to ")}` : "polygon";
+  return points.length ? `${shape} within x ${x.join(" to ")}, y ${y.join(" to ")}` : shape;
 }
 
 /** Which nodes or steps a partial reply lacks, or "" if it is whole. */

@@ -114,6 +114,7 @@ function entry({ own: { index, command, outcome }, action }, timeUnit, status) {
   const row = make("li", { title }, make("div", {}, who, make("span", { className: `end ${tone}` }, text)));
   row.append(make("div", { className: "quiet" }, first, make("span", { className: "end" }, clock)));
   row.append(...lines.map((line) => make("div", { className: "quiet" }, line)));
+  if (command.note) row.append(make("div", {}, `“${command.note}”`));
   if (tone === "bad") row.append(make("div", { className: tone }, detail));
   if (isAhead((action?.outcome ?? outcome)?.step, status)) row.append(make("div", { className: "warn" }, `${AHEAD}.`));
   return row;
@@ -122,12 +123,13 @@ function entry({ own: { index, command, outcome }, action }, timeUnit, status) {
 export const partWords = (part) => inWords(part).join(" ");
 
 /** What a command is, and then a line for its arguments or for each of its parts. */
-function inWords({ key, name, args, blob, more_blobs, parts, user }, timeUnit) {
+function inWords({ key, name, args, blob, more_blobs, parts, user, stock: builtin }, timeUnit) {
   if (key) {
     const uploads = [...(blob ? [blob] : []), ...more_blobs].map(
       ({ param, shape }) => `${param}=${shape.join("×")} values`,
     );
-    const words = [argumentWords(args), ...uploads].filter(Boolean);
+    const typed = builtin && args.where ? { ...args, program: null } : args; // That is `where`, compiled.
+    const words = [argumentWords(typed), ...uploads].filter(Boolean);
     return [`${key.replace(/#\d+$/, "")}.${name}`, words.join(" ")];
   }
   if (name === "cancel") return [`cancels #${args.index}`];

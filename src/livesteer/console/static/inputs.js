@@ -211,6 +211,8 @@ export function outline(value, type, plane, domain) {
   }
   const parts = value.coordinates ? null : (value.features ?? value.geometries ?? [value.geometry]);
   if (parts) return parts.flatMap((part) => outline(part, type, plane, domain));
+  const lines = { LineString: [value.coordinates], MultiLineString: value.coordinates }[value.type];
+  if (lines) return plane.axis === "z" ? lines.map((line) => ({ points: line.map((at) => plane.flatPoint(at)) })) : [];
   const polygons = value.type === "MultiPolygon" ? value.coordinates : [value.coordinates];
   if (plane.axis === "z")
     return polygons.flat().map((ring) => ({ points: ring.map((point) => plane.flatPoint(point)), closed: true }));
