@@ -12,13 +12,14 @@ from random import Random
 import numpy as np
 import pytest
 
-from livesteer.log import CommandLog, Refused, Submission, archive, footprints, index, state
+from livesteer.log import CommandLog, Refused, Submission, archive, command_log, footprints, index, state
 from livesteer.log.conflicts import Guard
 from livesteer.log.footprints import Search
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.model.entries import Command, Outcome
 from livesteer.model.footprint import box_of
 from livesteer.wire import codec
+from tests.log.test_forwarded_writes import FastPath, SlowStore
 
 USERS, MESHES, FIELDS, PARAMETERS = ("ann", "bob", "cy"), ("water", "air"), ("bed", "level"), ("inflow", "bed")
 WHOLE = (-math.inf,) * 3 + (math.inf,) * 3
@@ -294,3 +295,34 @@ async def test_an_old_basis_holds_up_only_its_own_clients_commands():
 
 def test_only_a_region_has_a_box():
     assert [box_of(it) for it in ([1.0, 2.0], "town", np.zeros(4), None, {"type": "Point"}, ["a"] * 4)] == [None] * 6
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_forwarded_writes_conflict_as_a_plain_model_says(monkeypatch, seed):
+    """Gateways on slow disks forward in a circle, and their messages are lost, late or repeated."""
+    monkeypatch.setattr(command_log, "FORWARDED_WRITE_S", 0.005)
+    monkeypatch.setattr(command_log, "FORWARDED_WRITE_SYNCS", 0)
+    random, disk = Random(seed), MemoryDisk()
+    logs = [await CommandLog.open(SlowStore(disk), "run", writer) for writer in range(3)]
+    for number, log in enumerate(logs):
+        log.fast_path = FastPath(logs[number - 1], lambda: random.choices((0, 0, 0.002, 0.03), k=random.randrange(3)))
+    logged: dict[int, tuple[Made, int]] = {}
+    refused: list[tuple[Made, int, tuple[int, ...]]] = []
+
+    async def send(log: CommandLog, client: str) -> None:
+        for seq in range(1, 26):
+            made, basis = some_entry(random, random.choice(USERS)), max(log.head - random.choice((0, 2, 40)), 0)
+            try:
+                logged[await log.submit(submission(made, client, seq, Guard(basis, override=True)))] = made, basis
+            except Refused as conflict:
+                refused.append((made, basis, conflict.entries))
+
+    def in_the_way(made: Made, basis: int, last: int) -> tuple[int, ...]:
+        return tuple([it for it in range(basis + 1, last + 1) if overlap(made, logged[it][0])])
+
+    await asyncio.gather(*[send(logs[number % 3], f"client{number}") for number in range(6)])
+    assert sorted(logged) == list(range(1, 151 - len(refused))) and min(len(logged), len(refused)) > 20
+    assert not any([in_the_way(made, basis, at - 1) for at, (made, basis) in logged.items()])
+    assert all([found == in_the_way(made, basis, found[-1]) for made, basis, found in refused])
+    for log in logs:
+        await log.close()
