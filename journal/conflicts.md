@@ -67,3 +67,13 @@ Four places used to say which monitors are in force. What became of them:
 - `RunPosition` still stores the ranks' list, but only for what the log lacks: that a monitor was stopped for its cost, and the monitors of a checkpoint that is newer than a restored log. It can go only once a stop is logged as an outcome.
 
 One thing broke on the way. A read of a track waits until the commands about its name have applied. With the log as the source, that included a `forget` which a resumed run would reach only hundreds of steps later. So it doesn't wait during a catch-up.
+
+## What a test by several users found
+
+Twelve clients added 1 to one parameter with `based_on`, through three gateways that were killed five times. The log held 1 to 798 in order, beside 9,536 conflicts.
+
+A conflict first raised the index in the client's `seen`, which means "known to be applied". But the entry in the way is only logged. While the run was dead, the client's monitors and `orders()` waited for it, and after an end that left it `not_applied`, so did all its queries.
+The gateway could have lowered that index for an ended run, but then a gateway that had missed a resume would have hidden a client's own command. So `Seen.awaited` holds it apart, only queries wait for it, and an ended run drops it.
+
+A console's test had failed once with a later `set` logged and the earlier `follow` missing. The guess was a sleeping tab. In fact a gateway that had just restarted, and had heard of no objects yet, refused the series for good with "there is no object".
+The tab showed that error and gave up its place. Stopping the agent across the restart shows it every time. `RunState.spec` now raises `Unavailable` until the gateway has heard.

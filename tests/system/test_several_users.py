@@ -13,6 +13,7 @@ import livesteer
 from livesteer.front import tokens
 from livesteer.launch.local import LocalCluster
 from livesteer.model.cluster import load_cluster
+from tests.support import wait_until
 from tests.support.jobs import Job, connect
 from tests.system.support import PATIENT, PROBLEM, TIMEOUT_S
 from tests.system.test_backup import start, start_roles
@@ -201,6 +202,15 @@ def test_a_command_that_a_restore_has_lost_may_have_written_anything(site):
             it.new["water"].add("level", 1.0, based_on=1)
         assert [record.command.name for record in conflict.value.entries] == ["lost"] * 2
         assert it.new.history(field="level") == []
+
+
+def test_a_schedule_that_a_restore_has_lost_is_listed_until_it_is_cancelled(site):
+    with restored(site, "step100") as it:
+        it.job.leave(110)
+        wait_until(it.new.schedules)
+        assert [(item.index, item.kind, item.user) for item in it.new.active()] == [(it.plan.index, "schedule", "")]
+        assert it.new.cancel(it.plan.index).wait().status == "applied"
+        wait_until(lambda: not it.new.active())
 
 
 def test_a_reply_that_shows_a_dropped_command_is_no_basis(site):

@@ -43,7 +43,7 @@ from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Refused, Submission, a
 from livesteer.log.state import State
 from livesteer.log.store import SLOW_SYNC_S, RefusedStore, Store, cancel
 from livesteer.model.cluster import Restore, Topology
-from livesteer.model.entries import ENTRY_BYTES_MAX, GROUP, Command, Outcome, Progress
+from livesteer.model.entries import ENTRY_BYTES_MAX, GROUP, SCHEDULE, Command, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
 
 if TYPE_CHECKING:
@@ -214,7 +214,9 @@ class CommandLog(Committed):
 
     def acting(self, time: float) -> list[Move]:
         """The schedules and forcings that are acting once the run has reached this model time."""
-        return self._state.acting.listed(time, self._state.outcome_of)
+        acting = self._state.acting
+        lost = [Move(it, SCHEDULE, "") for it in self.scheduled if it <= self.last_lost and not acting.cancellable(it)]
+        return acting.listed(time, self._state.outcome_of) + lost  # Of those, a restored log knows only that they wait.
 
     @property
     def with_monitors(self) -> list[int]:
