@@ -35,3 +35,11 @@ After a skip, the ranks try a rejection anew if it rested on what other entries 
 
 The gateway's list of records also had to be read again when an outcome is revised, which happens later than the skip that causes it.
 The six tests of `tests/races/test_rejections_after_skips.py` failed without the rule. Seed 7701 was not run again.
+
+## The simulator's checker had to learn the rule
+
+Seed 548 later failed with "refused yet applied". Commands 82 and 83 both cancelled one schedule, so 83 was `rejected`. A resume skipped 82 and allowed revisions, and 83 applied, as the rule says.
+The checker still held that no rejection ever applies. The seed had passed until some change of timing gave it this shape; which change did so was not looked for.
+
+`check_rejections` in `tests/simulator/forks.py` now allows that one case: a `cancel`, marked as revised, that follows a skipped `cancel` of the same schedule.
+It also demands the converse, which nothing had checked there: a `cancel` may stay `rejected` only if its action had ended by then. With the rule taken out of the ranks, it reports "stale rejection".

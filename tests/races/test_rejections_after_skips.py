@@ -3,15 +3,19 @@
 from __future__ import annotations
 
 import pytest
+from msgspec.structs import replace
 
 from livesteer.gateway import monitors
 from livesteer.log import resume
+from livesteer.rank.commands.commands import Commands
 from tests.past.ponds import DEPTH, Pond, reach
 from tests.past.ponds import resume as resume_pond
 from tests.races.support import steer
 from tests.races.test_plans_and_pauses import Tidal
 from tests.races.test_resumes import resume_to, saved
 from tests.races.test_schedules import done
+from tests.simulator.forks import check_rejections
+from tests.simulator.loop import Violation
 
 
 def cancel_too_late(boot):
@@ -64,6 +68,46 @@ def test_a_second_cancel_stops_the_action_if_the_first_is_skipped(boot):
     world.job.kill()
     job = resume_to(world, None, due + 3, skip=(2,), revise=(3,))
     assert (job.step, tide(job), saved(user)[2].status) == (due + 3, 0, "applied")
+
+
+def two_users_cancel_at_once(boot, skip):
+    """Returns the history after a resume, and what the users had been told. Ann's `cancel` is 2, and Bob's is 3."""
+    world = boot(toy=Tidal)
+    ann, bob = world.user("ann").ready(), world.user("bob").ready()
+    due = world.job.step + 200
+    done(ann, lambda run: run.schedule("sea", "set", {"tide": 5.0}, at_step=due))
+    tickets = [it.call(lambda run: run.cancel(1)) for it in (ann, bob)]
+    told = [user.call(lambda _, it=it: it.wait()) for user, it in zip((ann, bob), tickets, strict=True)]
+    assert [it.status for it in told] == ["applied", "rejected"]
+    world.job.kill()
+    resume_to(world, None, due + 3, skip=skip, revise=(3,))
+    return ann.call(lambda run: run.history()), told
+
+
+def test_the_checker_lets_the_loser_of_two_cancels_apply_once_the_winner_is_skipped(boot):
+    records, told = two_users_cancel_at_once(boot, skip=(2,))
+    assert [it.outcome.status for it in records if it.index == 3] == ["applied"]
+    check_rejections(records, told)
+
+
+def test_the_checker_catches_a_loser_that_stays_rejected_after_the_winner_is_skipped(boot, monkeypatch):
+    monkeypatch.setattr(Commands, "_would_apply", lambda *_: False)
+    with pytest.raises(Violation, match="stale rejection"):
+        check_rejections(*two_users_cancel_at_once(boot, skip=(2,)))
+
+
+@pytest.mark.parametrize("forgery", ["no skip", "not marked as revised", "another schedule", "not a cancel"])
+def test_the_checker_catches_any_other_rejection_that_applies(boot, forgery):
+    records, told = two_users_cancel_at_once(boot, skip=(2,))
+    winner, loser = [next(it for it in records if it.index == index) for index in (2, 3)]
+    forged = {
+        "no skip": replace(winner, outcome=told[0]),
+        "not marked as revised": replace(loser, outcome=replace(loser.outcome, revised=False)),
+        "another schedule": replace(winner, command=replace(winner.command, args={"index": 9})),
+        "not a cancel": replace(loser, command=replace(loser.command, key="sea#0", name="set")),
+    }[forgery]
+    with pytest.raises(Violation, match="refused yet applied"):
+        check_rejections([forged if it.index == forged.index else it for it in records], told)
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ from random import Random
 from typing import Any
 
 import livesteer
-from livesteer.model.entries import Outcome
+from livesteer.model.entries import CANCEL, Outcome
 from livesteer.model.errors import SteeringError
 from livesteer.wire.api import Record
 from tests.simulator.checks import history, require
@@ -76,6 +76,25 @@ def check_tallies(job: Job, replay: Job, records: list[Record], told: list[Outco
         require(state["sum"] == total, "history", f"by the history {name} has {total}, and it has {state['sum']}")
     final = {it.index: it.outcome for it in records if not it.outcome.action}
     require(not {"not_applied", "deleted"} & {it.outcome.status for it in records}, "lost", f"{final}")
+    check_rejections(records, told)
+
+
+def check_rejections(records: list[Record], told: list[Outcome]) -> None:
+    """A rejection stands, but for that of a second `cancel`, which must take the place of a first that is skipped."""
+    final = {it.index: it.outcome for it in records if not it.outcome.action}
+    cancels = {it.index: it.command.args["index"] for it in records if not it.command.key and it.command.name == CANCEL}
+    skipped = {index: schedule for index, schedule in cancels.items() if final[index].status == "skipped"}
+    heirs = {index for index in cancels if any(at < index and it == cancels[index] for at, it in skipped.items())}
     for outcome in told:
         stands = outcome.status != "rejected" or outcome.revised or final[outcome.index].status != "applied"
-        require(stands, "refused yet applied", f"a client was told {outcome}")
+        is_tried_anew = outcome.index in heirs and final[outcome.index].revised
+        require(stands or is_tried_anew, "refused yet applied", f"a client was told {outcome}")
+    actions = {it.index: it.outcome for it in records if it.outcome.action}
+    for index, schedule in cancels.items():
+        if final[index].status == "rejected" and schedule < index and (action := actions.get(schedule)):
+            if action.status == "cancelled":
+                by = [at for at, it in cancels.items() if it == schedule and final[at].status == "applied"]
+                had_ended = min(by, default=0) < index
+            else:
+                had_ended = action.status == "skipped" or (action.step is not None and action.step <= final[index].step)
+            require(had_ended, "stale rejection", f"{final[index]} found nothing to cancel, but there was {action}")
