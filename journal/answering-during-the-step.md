@@ -41,7 +41,7 @@ By default, with the real budget:
 
 The run at 1,084 ms never tried frames, since its first two copies went into new pages and took up to 6.8 ms a field. Such copies are now given a usual speed.
 **The run at 991 ms had that fix, and is the worst.** Frames came to about 5%, so the ranks rightly left them. Over the next 15 s the agent was charged nearly all of its 4% of a core, against half of 3% in the other runs,
-and 17% of the queries were refused. We think that it had gone back to following the slack, since [the rule for chance](lean-agent.md) was not yet connected. The run was not repeated.
+and 17% of the queries were refused. We think that it had gone back to following the slack, since [the rule for chance](lean-agent.md) was not yet connected.
 
 A copy at the limit of reading would still take 2% of a 500 ms step. These other designs were considered, and not built:
 
@@ -59,9 +59,30 @@ A lighter load, or fewer fields, fits at shorter steps. In the simulator, one fi
 Frames begin when their predicted share fits beside what the ranks' own answers are taking. Before, only the frames' share counted, and after one failure the load had to fall under 1%.
 The step that is used is the period's own, since the mean lags for many periods when steps grow shorter.
 
-`tests/simulator/test_lanes.py` changes the step tenfold four times, sweeps a frame's cost across the limit, and plants single long steps. Two rules for patience failed there:
+`tests/simulator/test_lanes.py` changes the step tenfold four times, sweeps a frame's cost across the limit, and plants single long steps. Three rules for patience failed there:
 
 - **A time of 2.5 steps.** One long step ran up the time, and the next short one lowered the bar.
-- **Three periods.** A calm period may have four steps, so frames came back only after 12 or more.
+- **Three periods.** A calm period could have four steps, so frames came back only after 12 or more.
+- **Two periods, however long.** Frames came back 9.4 s after steps had grown to a second. Calm periods are no longer lengthened, which had also named a slow node late.
 
 One fault was older. A slow view that had waited in an agent's queue was run although its frame had gone, and then run again. It is now refused first.
+
+## A trial that cost queries
+
+The run that served 83% did not come again: two more served 100% after the same trial of 11 s, as did two from before frames were tried. Its trace shows two causes.
+
+The first was a spell of about 13 s, after frames had ended, in which the boundary lane took some 8%. We suspected the agent's placing, but its charge varies as widely without the change: 1.0 and 2.1 points before, and 1.8 to 2.6 after.
+
+The second was that frames began in the first period of a new load, when none of its cost had been measured. So any frame that fitted alone was tried. While it was, queries put nothing by for slow spells.
+On shared cores a new load is now answered by the ranks for two more steps, and frames begin only if they fit beside what those have cost.
+
+These are simulated runs with steps of 1 s, frames of 2.8%, and answers that take 3.4 times as long for 14 s. There were eight seeds.
+
+| Rule | Served, % | Seeds that served less than with no frames |
+|---|---|---|
+| No frames at all | 95.0 to 100 | |
+| Frames at once | 88.9 to 100 | 7 |
+| The load is measured first, for four steps | 95.4 to 100 | 1, by 0.6 points |
+
+Four steps kept a light load waiting for over 3 s at steps of 600 ms, so two were chosen. The test has four of these seeds. We did not give a failed trial's time back to queries, since the run would then pass its budget.
+A trial can therefore still cost queries, if those two steps were unusually cheap, or if the load grows afterwards.

@@ -16,6 +16,7 @@ import pytest
 
 from livesteer.agent import Agent
 from livesteer.agent.ranks import NodeRanks
+from livesteer.budget.lane_choice import LaneChoice
 from livesteer.budget.rhythm import Rhythm
 from livesteer.gateway.lanes import Lanes
 from tests.simulator import cores
@@ -107,8 +108,8 @@ def test_the_lane_follows_steps_that_change_tenfold_with_one_change_each_time(se
         for step_s in (1.0, 0.1, 1.0, 0.1):
             del lanes[:-1]
             set_step(world, step_s)
-            onset = measure(world, 14)
-            assert queries.served == 1 and 14 * (onset.added - BUDGET) < 0.1
+            onset = measure(world, 8)
+            assert queries.served == 1 and 8 * (onset.added - BUDGET) < 0.1
             queries.forget()
             assert measure(world, 10).added < BUDGET
             assert queries.served == 1 and queries.percentile(0.99) < (step_s / 3 if step_s == 1 else 4 * step_s)
@@ -121,6 +122,28 @@ def test_frames_that_only_just_fit_or_only_just_do_not_make_no_lane_flap(binding
         queries = Stream(Team(world, "team", 12), probe, 100, burst=4)
         stretch = measure(world, 120)
     assert changes(lanes) <= 4 and queries.served == 1 and stretch.added < BUDGET
+
+
+def served_in_a_slow_spell(seed: int, may_keep_frames: bool) -> float:
+    """Frames would take 2.8%, and answers take about 2% until the host turns slow."""
+
+    def hold_back(lane: LaneChoice, _: None) -> None:
+        lane.keeps_frames &= may_keep_frames
+
+    costs = replace(LONG, step_s=0.25, binding_s=7e-3, query_s=8e-5, fast_path=True)
+    with started(costs, seed=seed) as (world, _), watch(LaneChoice, "settle", after=hold_back):
+        team = Team(world, "team", 6)
+        world.run(5)
+        queries = Stream(team, probe, 60, burst=4)
+        for slowness, seconds in ((1, 14), (3.4, 14), (1, 6)):
+            world.slowness = slowness
+            world.run(seconds)
+    return queries.served
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_frames_that_do_not_fit_beside_a_new_load_cost_it_no_query(seed):
+    assert served_in_a_slow_spell(seed, True) >= served_in_a_slow_spell(seed, False)
 
 
 def test_one_long_step_now_and_then_changes_no_lane():

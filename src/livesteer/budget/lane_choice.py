@@ -55,8 +55,10 @@ class LaneChoice:
             self._rest_share = self._rest_share or share
             is_rested = self._rest_s <= 0 or share < self._rest_share / 2
             would_fit = self._would_fit(reading, controller, share)
-            self._doubts = self._doubts + min(reading.steps / 2, 1) if would_fit else 0.0
-            if is_rested and would_fit and (self._doubts >= _PERIODS_TO_CHANGE or not was_watched):
+            # A new load need not wait, unless the agents are on the ranks' cores. Then its cost has to be seen first.
+            reason = min(reading.steps / 2, 1) if was_watched else _PERIODS_TO_CHANGE - signals.sharing
+            self._doubts = self._doubts + reason if would_fit else 0.0
+            if is_rested and self._doubts >= _PERIODS_TO_CHANGE:
                 self.keeps_frames, self._doubts = True, 0.0
 
     def _judge_frames(self, reading: Reading, controller: Controller, share: float) -> None:

@@ -22,8 +22,6 @@ from livesteer.rank.node import Node
 from livesteer.rank.publishing.publisher import Publisher
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
-# While queries keep steering under this share of the budget, a period of long steps has more ballots, and lasts longer.
-_CALM, _CALM_BALLOTS, _CALM_S_MAX = 0.8, 7, 3.0
 _LANE_TURN_S = 3.0
 
 
@@ -128,13 +126,8 @@ class Accounts:
     def _plan_period(self, reading: Reading) -> float:
         if not reading.signals.watched:  # The run has budget to spare, and should change its lane soon if that ends.
             return PERIOD_S
-        controller, ballot_s = self.controller, reading.elapsed_s / reading.ballots
-        period_s = min(max(_BALLOTS * ballot_s, PERIOD_S), 2 * PERIOD_S)
-        share = max(sum(controller.recent), sum(reading.spent) / (reading.elapsed_s or 1.0))
-        is_calm = share < _CALM * controller.allowance.budget and controller.savings >= 1 and not reading.signals.short
-        if is_calm and reading.in_step and reading.spent.quick and not reading.signals.pressed:
-            return max(period_s, min(_CALM_BALLOTS * ballot_s, _CALM_S_MAX))
-        return period_s
+        # A rank tells of its work once a period, so longer ones would name a slow node late. See journal/busy-cores.md.
+        return min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""
