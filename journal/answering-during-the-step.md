@@ -69,7 +69,7 @@ One fault was older. A slow view that had waited in an agent's queue was run alt
 
 ## A trial that cost queries
 
-The run that served 83% did not come again: two more served 100% after the same trial of 11 s, as did two from before frames were tried. Its trace shows two causes.
+The run that served 83% did not come again: two more tried frames and served 100%, and two runs of the older code did too. Its trace shows two causes.
 
 The first was a spell of about 13 s, after frames had ended, in which the boundary lane took some 8%. We suspected the agent's placing, but its charge varies as widely without the change: 1.0 and 2.1 points before, and 1.8 to 2.6 after.
 
