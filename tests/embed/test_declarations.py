@@ -69,6 +69,16 @@ def test_only_a_handler_with_a_declared_cost_can_be_scheduled_twice_before_it_ha
         assert [scheduled(owner, it, args) for it in names] == [["applied", "applied"], ["applied", "rejected"]]
 
 
+@pytest.mark.parametrize("build", [("timetable.c", "cc", "--cflags"), ("timetable.f90", "gfortran", "--fortran")])
+def test_a_reaction_with_a_declared_cost_admits_a_dense_timetable_before_it_has_run(connect, build):
+    def scheduled(name):
+        plans = [client.schedule(name, "set", {"angle": it}, at_step=10**7 + it) for it in range(30)]
+        return {it.wait().status for it in plans}
+
+    with connect(*build[:2], *config(build[2])) as client:
+        assert scheduled("gate") == {"applied"} and "rejected" in scheduled("weir")
+
+
 def test_fortran_refuses_per_step_at_the_declaration(tmp_path):
     done = subprocess.run([build_fortran(tmp_path, "reacting")], capture_output=True, text=True)
     assert done.returncode and "went on" not in done.stdout and "no longer takes per_step" in done.stderr

@@ -58,6 +58,7 @@ class Bridge:
         self._objects: dict[str, Steerable] = {}
         self._arrays: dict[str, Arrays] = {}
         self._effects: frozenset[str] = frozenset()
+        self._reactions: dict[str, Callable[[], Any]] = {}  # by effect
         self._requests: dict[tuple[str, str], tuple[deque[dict[str, Any]], dict[str, Param]]] = {}  # by object and name
         self._running: _Call | None = None  # whose handler or check is running
         self._call: _Call | None = None  # what LIVESTEER_ARGUMENTS reads: that, or the request that was last taken
@@ -78,7 +79,7 @@ class Bridge:
         resume = unsteered.as_checkpoint(resume) if is_unsteered else resume
         self._steering = attach(ranks, resume=resume, **declarations.keywords(options))
         self._steering.charge_binding(lambda: self._spent_s.value)
-        self._objects, self._arrays, self._requests, self._effects = {}, {}, {}, frozenset()
+        self._objects, self._arrays, self._requests, self._reactions, self._effects = {}, {}, {}, {}, frozenset()
 
     def restore(self, owner: str, saved: bytes) -> None:
         """Take one object's values from a run that nobody steers."""
@@ -311,7 +312,13 @@ class Bridge:
         return self._call is not self._running or float(sum(len(it) for it, _ in self._requests.values()))
 
     def react(self, effect: str, reaction: int, data: int) -> None:
-        self._run.react(_named(effect), partial(self._run_callback, present(reaction, "reaction"), data))
+        self._run.react(_named(effect), run := partial(self._run_callback, present(reaction, "reaction"), data))
+        self._reactions[effect] = run
+
+    def reaction_cost(self, effect: str, cost_s: float) -> None:
+        if effect not in self._reactions:
+            raise UsageError(f"{effect!r} has no reaction; call livesteer_react first")
+        self._run.react(effect, self._reactions[effect], cost_s=cost_s)
 
     def given(self, owner: str, name: str) -> bool:
         return self._value(owner, name, object, "") is not None

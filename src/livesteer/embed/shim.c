@@ -554,6 +554,8 @@ int livesteer_react(const char *effect, livesteer_callback reaction, void *data)
     return call("react", "(sKK)", effect, AT(reaction), AT(data));
 }
 
+int livesteer_reaction_cost(const char *effect, double cost_s) { return call("reaction_cost", "(sd)", effect, cost_s); }
+
 bool livesteer_given(const char *owner, const char *name) {
     const struct value *own = value_named(owner, name, false);
     int code = own ? *own->text != 0 : call_on(owner, "given", "(ss)", owner, name);

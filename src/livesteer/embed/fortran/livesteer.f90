@@ -17,6 +17,7 @@ module livesteer
             livesteer_set_layout, livesteer_set_bounds, livesteer_points, livesteer_set_rows, &
             livesteer_parameters, livesteer_view, livesteer_delete, livesteer_binder, livesteer_bind, livesteer_edit, &
             livesteer_allocate, livesteer_writing, livesteer_release, livesteer_fail, livesteer_command, &
+            livesteer_reaction_cost, &
             livesteer_react, livesteer_given, livesteer_get, livesteer_contains, livesteer_set, livesteer_callback, &
             livesteer_unstructured, livesteer_set_topology, livesteer_wanted
 
@@ -512,6 +513,13 @@ contains
     integer, intent(out), optional :: stat
     if (present(per_step)) error stop "livesteer_react no longer takes per_step; delete that argument"
     call check(c_react(c(effect), c_funloc(run_handler), held(reaction)), stat)
+  end subroutine
+
+  recursive subroutine livesteer_reaction_cost(effect, cost_s, stat)
+    character(*), intent(in) :: effect
+    real(c_double), intent(in) :: cost_s
+    integer, intent(out), optional :: stat
+    call check(c_reaction_cost(c(effect), cost_s), stat)
   end subroutine
 
   !> The data for run_handler and run_check. It is never freed.

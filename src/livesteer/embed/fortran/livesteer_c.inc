@@ -209,6 +209,11 @@ interface
     type(c_funptr), value :: reaction
     type(c_ptr), value :: data
   end function
+  integer(c_int) function c_reaction_cost(effect, cost_s) bind(c, name="livesteer_reaction_cost")
+    import
+    character(kind=c_char), intent(in) :: effect(*)
+    real(c_double), value :: cost_s
+  end function
   logical(c_bool) function c_wanted(object, field) bind(c, name="livesteer_wanted")
     import
     character(kind=c_char), intent(in) :: object(*), field(*)

@@ -203,6 +203,8 @@ bool livesteer_next_request(const char *object, const char *name);
 /* Runs `reaction` straight after each command with this effect, so perhaps many times in a step. Collective.
  * If it fails on any rank, the step's commands finish, and then the step's end fails on all. */
 int livesteer_react(const char *effect, livesteer_callback reaction, void *data);
+/* About how long that reaction takes. Without it, schedules of its commands must be far apart until it has run. */
+int livesteer_reaction_cost(const char *effect, double cost_s);
 
 /* ---- Values ----
  * `owner` is a parameters object or, for a command or a request, LIVESTEER_ARGUMENTS. A variable must have room for all
@@ -322,6 +324,7 @@ static struct livesteer_exceptions : livesteer_unwinder {
 #define livesteer_command(...) LIVESTEER_MUST(livesteer_command(__VA_ARGS__))
 #define livesteer_request(...) LIVESTEER_MUST(livesteer_request(__VA_ARGS__))
 #define livesteer_react(...) LIVESTEER_MUST(livesteer_react(__VA_ARGS__))
+#define livesteer_reaction_cost(...) LIVESTEER_MUST(livesteer_reaction_cost(__VA_ARGS__))
 #define livesteer_get(...) LIVESTEER_MUST(livesteer_get(__VA_ARGS__))
 #define livesteer_get_float(...) LIVESTEER_MUST(livesteer_get_float(__VA_ARGS__))
 #define livesteer_get_int32(...) LIVESTEER_MUST(livesteer_get_int32(__VA_ARGS__))

@@ -239,9 +239,12 @@ private:
         must(livesteer_on_access([](void* self) -> int64_t { return static_cast<Steering*>(self)->lay_out(), 0; }, this));
         must(livesteer_binder(MESH, [](void* self) { return static_cast<Steering*>(self)->bind(); }, this));
         for (Field& it : fields_)
-            if (it.is_writable) must(livesteer_react(("wrote_" + it.name).c_str(), [](void* field) -> int64_t {
-                return static_cast<Field*>(field)->owner->settle(*static_cast<Field*>(field)), 0;
-            }, &it));
+            if (it.is_writable) {
+                must(livesteer_react(("wrote_" + it.name).c_str(), [](void* field) -> int64_t {
+                    return static_cast<Field*>(field)->owner->settle(*static_cast<Field*>(field)), 0;
+                }, &it));
+                must(livesteer_reaction_cost(("wrote_" + it.name).c_str(), 0.01)); // Its first call is timed.
+            }
     }
 
     // Why replies or writes would be wrong, or nothing.
