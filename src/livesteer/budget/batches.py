@@ -19,6 +19,7 @@ from __future__ import annotations
 import math
 
 from livesteer.budget.account import Account
+from livesteer.budget.allowance import Allowance
 from livesteer.budget.controller import Controller, recent_s
 from livesteer.budget.reading import Reading, Spent
 
@@ -28,6 +29,7 @@ _GAPS_TO_PAY = 2.0  # A debt is paid off over so many gaps, since one meeting sa
 _FILLED, _LEAST, _MOST = 0.7, 0.2, 0.5
 _SEEN = 0.75  # of an expensive meeting's loss, at least
 _BACKLOG_CREDIT_S = 5.0  # Gateways let users run a few seconds ahead, and holding acked commands delays everybody.
+_LENGTH_S = 1.0  # A batch may always take the budget of so many seconds.
 _SHORT_GAP_S, _BACKLOG_GAP_S_MIN = 0.02, 0.5
 
 
@@ -79,6 +81,15 @@ class Batches:
     def rate_for_gateways(self, rate: float) -> float:
         """A bill has only the part of an expensive meeting's loss that is seen."""
         return _SEEN * rate if self.are_expensive else rate
+
+    def length_s(self, allowance: Allowance) -> float:
+        """A batch ends once its handlers have taken what commands earn in a gap, or else it could never catch up."""
+        return max(allowance.command_rate * self.gap_s, allowance.budget * _LENGTH_S)
+
+    @property
+    def slow_a_backlog(self) -> bool:
+        """Whether commands that a batch has left over must wait long for the next."""
+        return self.backlog_gap_s > 0 or self.gap_s > _LENGTH_S
 
     def steps_apart(self, step_s: float) -> int:
         return max(min(math.ceil(self.gap_s / step_s), int(GAP_S_MAX / step_s)), 1)

@@ -116,7 +116,7 @@ class Accounts:
             answer_steps=math.ceil(rhythm.answer_steps / ballot_steps) * ballot_steps,
             lag_steps=lag_steps,
             expensive_meetings=rhythm.batches.are_expensive,
-            backlogged=self.has_backlog and rhythm.batches.backlog_gap_s > 0,
+            backlogged=self.has_backlog and rhythm.batches.slow_a_backlog,
             thinned_from=controller.orders.thinned_from,
         )
         self.pace = Pace(controller.allowance.budget, rhythm.step_s)

@@ -51,7 +51,6 @@ from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
 
 _NONE, _FRESH, _LASTING = Frame
-_BATCH_S = 1.0  # A batch of handlers ends once it has taken the budget of so many seconds.
 # Commands run ahead only in steps of so many seconds or more, up to this number, and while the proposals that they need
 # take no more than this share of the step.
 _AHEAD_FROM_S, _AHEAD_MAX, _AHEAD_SHARE = 0.05, 64, 0.005
@@ -581,7 +580,7 @@ class Boundary:
         presenter.words[ANSWERING] = AT_COMMANDS
         try:
             with self._bindings:
-                effects = commands.apply(last, _BATCH_S * self.accounts.controller.allowance.budget)
+                effects = commands.apply(last, self._rhythm.batches.length_s(self.accounts.controller.allowance))
         finally:
             self._voter.follow_ledger()
         self._duties.follow()
