@@ -228,6 +228,22 @@ def test_an_old_gauge_loses_no_step_to_later_records_and_no_more_fit_until_those
         order(user, "alarm", "high", above=1)
 
 
+@pytest.mark.parametrize("checkpoint", [0, -1])
+def test_after_a_resume_the_newest_records_yield_again_and_their_elders_lose_nothing(checkpoint):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1)
+        for name in (names := ["quay", *"abcdefgh"]):
+            order(user, "record", name)
+        world.expensive |= {"high": 0.002, "quay": 0.005} | dict.fromkeys("abcdefgh", 0.02)
+        world.run(10)
+        ponds.end(world)
+        user = ponds.resume(world, world.job.checkpoints[checkpoint])
+        ponds.reach(world, world.jobs[0].step + 100)
+        assert measure(world, 10).added < BUDGET
+        assert [name for name in names if not read(user, name).gaps] == ["quay", "a"]
+        assert (alarms(user)[0].stopped_step, alarms(user)[0].steps_missed) == (None, 0)
+
+
 def test_an_old_record_that_turns_expensive_skips_no_step_until_a_newer_alarm_has_stopped():
     with day() as (world, user):
         order(user, "record", "quay")

@@ -14,6 +14,7 @@ from tests.races.support import restart_ranks
 from tests.races.test_expensive_commands import SMALL, Toiling, applied, other_user, schedule, time_as_cheap
 from tests.races.test_schedules import actions, done, run_to
 from tests.simulator.seams import watch
+from tests.support import unmet
 
 
 class Expensive(Toiling):
@@ -89,6 +90,21 @@ def test_schedules_of_a_builtin_command_keep_the_budget_whatever_its_reaction_ta
     kept = confirmed(plans, steps)
     assert len(kept) > 1 and cost_s * len(kept) < 0.05 * 20
     assert (kept == list(steps)) == (cost_s < 0.2 and known != "untimed")
+
+
+@pytest.mark.parametrize("is_timed", [True, pytest.param(False, marks=unmet("bug 1541: it is priced at 250 ms"))])
+def test_two_parameters_with_a_cheap_reaction_can_be_scheduled_for_one_step(boot, is_timed):
+    class Gated(Toiling):
+        def declare(self):
+            super().declare()
+            self.steering.parameters("gate", effects=("swing",), north=livesteer.Param(0.0), south=livesteer.Param(0.0))
+            self.steering.react("swing", lambda: None)
+
+    user = boot(toy=Gated, **SMALL).user("ann").ready()
+    if is_timed:
+        done(user, lambda run: run["gate"].set(north=0))
+    for side in ("north", "south"):
+        assert done(user, lambda run, it=side: run.schedule("gate", "set", {it: 1}, at_step=900)).status == "applied"
 
 
 def test_a_timing_says_nothing_of_a_far_larger_region(boot):

@@ -309,6 +309,20 @@ def test_boundaries_that_turn_expensive_are_shared_within_the_budget_until_they_
         assert set(strides_of(world, 5)) == {1}
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_boundaries_that_a_burst_of_commands_has_made_shared_are_soon_whole_again(seed):
+    costs = Costs(step_s=0.03, upkeep_s=3e-4, answering_s=8.4e-4, query_s=1.5e-5, command_s=8e-3)
+    with CoreWorld(costs, spare=True, seed=seed, nodes=2, ranks_per_core=1) as world:
+        world.boot()
+        queries, writers = Stream(Team(world, "team", 6), probe, 120), Team(world, "writers", 4)
+        assert set(strides_of(world, 6)) == {1}
+        burst = Stream(writers, churn, 20)
+        strides = strides_of(world, 8)
+        burst.stop()
+        assert max(strides + strides_of(world, 8)) > 1
+        assert set(strides_of(world, 5)) == {1} and queries.served == 1
+
+
 @contextmanager
 def near_the_budget(slowness: float = 1.0, first_s: float = 0.0) -> Iterator[tuple[CoreWorld, Team, Stream]]:
     with CoreWorld(DESK, nodes=2, ranks_per_core=1) as world:

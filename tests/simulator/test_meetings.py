@@ -200,4 +200,43 @@ def test_a_stop_in_a_meeting_of_ranks_that_keep_in_step_is_not_charged():
         with patch.object(comm, "minimum", stopping):
             wait_for_a_command(world, world.user("ann").ready())
         world.run(3)
-        assert world.roles["gateway0"].run_state.allowance.commands_s < 0.1
+        allowance = world.roles["gateway0"].run_state.allowance
+        assert allowance.commands_s < 0.1 and allowance.share < 0.01
+
+
+@cache
+def longest_wait_among_handlers(reduces, handlers, seed):
+    """From an ack to its outcome, with four commands a second and 20 ms for each collective."""
+    waits = []
+
+    async def steer(run, random):
+        row = run["row"]
+        ticket = await (row.churn() if random.random() < handlers else row.add("level", 1.0, region=(0, 0, 10, 1)))
+        acked_at = world.now
+        await ticket.wait(60)
+        waits.append(world.now - acked_at)
+
+    world = cores.CoreWorld(cores.Costs(step_s=0.2, reduces=reduces), "", True, seed=seed, ranks_per_core=1)
+    world.shape = replace(world.shape, collective_s=0.02)
+    with world:
+        world.boot()
+        world.run(5)
+        Stream(Team(world, "team", 1), steer, 4)
+        world.run(10)
+        assert measure(world, 90).added < BUDGET
+    assert len(waits) > 100
+    return max(waits)
+
+
+MIXES = [(reduces, part, seed) for reduces, part in [(True, 0.3), (False, 0.1), (False, 0.3)] for seed in range(3)]
+
+
+@pytest.mark.parametrize("mix", MIXES, ids=str)
+def test_no_backlog_of_acked_handlers_grows_between_batches_that_come_seconds_apart(mix):
+    """A user may be 625 ms ahead, and commands earn that in 25 s at half of the budget."""
+    assert longest_wait_among_handlers(*mix) < 25
+
+
+@unmet("bug 1540: gateways ack further ahead than two batches may apply")
+def test_an_acked_handler_waits_for_two_batches_at_most():
+    assert all(longest_wait_among_handlers(*mix) < 2 * GAP_S_MAX + 2 for mix in reversed(MIXES))

@@ -292,6 +292,10 @@ class Sensor(Sums):
         met_s = max(lost_s - with_monitors_s - work_s, 0.0)
         if in_step:
             waits_s = max(met_s, commanded_s_max - max(met.before_s, work_s)) if met.count else met_s
+            if met.waited_s > met.count * (
+                work_s + 2 * usable_s
+            ):  # No handler or link explains it: a rank was stopped.
+                waits_s = max(waits_s - met.waited_s, 0.0)
             met_s = min(waits_s, met.waited_s) * min(_SHARED_MEETINGS * met.batches / (met.count or math.inf), 1.0)
             spent_s[COMMANDS] += waits_s - met_s
         else:
