@@ -80,6 +80,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Solvers and their meshes
 
+- [An adaptor for AMReX](amrex-adaptor.md)
 - [The end of a step in C and Fortran, and what tested it](compiled-end-of-step.md)
 - [A compiled solver that nobody steers](unsteered-solvers.md)
 - [Unstructured cells](unstructured-cells.md)
