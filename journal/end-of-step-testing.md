@@ -43,9 +43,30 @@ Both were found by reading, and shown in the simulator. The manual tells a solve
 **`where` saw diagnostics of a step that depended on timing.** A write that ran before the proposal tested the last step's values. One that ran ahead tested this step's.
 A replay or a resume runs it before the proposal, so it wrote other cells, with the same outcome and no warning. A write with `where` now calls the function first, on the ranks that it reaches. That is one more proposal for each such write, and no collective.
 
-The same rule for handlers and checks was not taken. It would double the proposals of every handler, and their author knows what they read, which a client does not. The manual now says that they must work those values out first. Nothing checks that.
+The same rule for handlers and checks was not taken. It would double the proposals of every handler, and their author knows what they read, which a client does not. The manual said that they must work those values out first, and nothing checked that. [The rule has since been taken](#one-rule-for-diagnostics).
 
 **A proposal of no numbers was not made again after a write was taken back.** The test for a proposal treated an empty list as none. So on a rank that had run a write ahead of the others, the diagnostics showed it a step before it applied.
+
+## One rule for diagnostics
+
+The warning left a wrong answer open. A handler, a check, a request's check or a reaction saw the last step's diagnostics or this step's, by when its command had arrived. After a failed command it could see a write that had been put back.
+Of 24 new cases in the simulator, 20 failed. The other four are checks in a group or a schedule, which already came straight after a proposal.
+
+Each rank now notes whether its state has changed since it last proposed. If so it proposes before a check, a handler, a `where`, or a command that has a reaction. That takes no collective.
+A reaction thus sees the diagnostics from just before its command. To propose after the write would show the solver a state that the reaction has yet to repair, and for that reason nothing is asked while a series is owed a reaction.
+
+The fear of doubling was right for handlers, and doesn't matter for the standard load. This is Saltmarsh with 600 patches on three ranks, counted on rank 0. It had the standard mix's 200 commands in 20 s, of which 16 were refines, and no queries.
+The budget was 1.0. Each figure is from one run, on a busy machine.
+
+| Step, ms | Proposals a step, before | After | CPU ms a step in them, before | After |
+|---|---|---|---|---|
+| 30 | 1.00 | 1.03 | 0.181 | 0.183 |
+| 200 | 1.60 | 1.63 | 0.246 | 0.261 |
+
+A request adds at most one proposal, and none if it runs ahead. A lone handler or reaction now takes two where it took one. A `where` takes none if nothing has changed, where it always took one. A test checks that the further time is charged to commands.
+
+Two things were left out. To propose before `on_edit` would add a proposal to every write of a solver that has one, so the manual says that the rule doesn't cover it.
+The step's regular proposal could be skipped if a check has just caused one. That would save 0.03 a step here, but that call also times the function and renews bounds.
 
 ## What else held
 

@@ -168,12 +168,20 @@ def basin(boot):
 
 
 @pytest.mark.parametrize("step_s", [0.05, 0.001])
-def test_writes_sets_and_requests_take_no_collective_and_one_proposal(basin, step_s):
+def test_writes_and_sets_take_one_proposal(basin, step_s):
+    world, user = basin(step_s=step_s)
+    outcomes, added = together(world, user, add(3, RIGHT), ("knobs", "set", {"gain": 2.0}), add(99, LEFT), add(-4))
+    assert added == 0 and {it.asked[outcome.step] for it in world.job.ranks for outcome in outcomes} == {1}
+
+
+@pytest.mark.parametrize("step_s", [0.05, 0.001])
+def test_writes_sets_and_requests_take_no_collective(basin, step_s):
     world, user = basin(step_s=step_s)
     calls = [add(3, RIGHT), ("knobs", "set", {"gain": 2.0}), own("mark"), add(99, LEFT), add(1, (0, 0, 0.1, 0.1))]
     outcomes, added = together(world, user, *calls, own("mark", (0, 0, 0.5, 1)), add(-4))
     assert [it.status for it in outcomes] == ["applied"] * 3 + ["partial", "missed", "missed", "applied"]
-    assert added == 0 and {it.asked[outcomes[0].step] for it in world.job.ranks} == {1}
+    # Each request adds a proposal on the ranks that have changed since the last, and only rank 0 has for the second.
+    assert added == 0 and [it.asked[outcomes[-1].step] for it in world.job.ranks] == [3, 2, 2, 2]
     assert {it.marks for it in world.job.ranks} == {31 * WIDTH}
     assert [round(it.trace[outcomes[-1].step][1].mean()) for it in world.job.ranks] == [46, -4, -1, -1]
 
@@ -194,7 +202,7 @@ def test_a_handler_or_a_reaction_takes_one_collective_which_carries_the_dt(basin
     world, user = basin()
     outcomes, added = together(world, user, add(1), own("mark"), call)
     assert [it.status for it in outcomes] == ["applied"] * 3 and added == 1
-    assert {it.asked[outcomes[-1].step] for it in world.job.ranks} == {2 if call[1] == "mark" else 1}
+    assert {it.asked[outcomes[-1].step] for it in world.job.ranks} == {3 if call[1] == "mark" else 2}
 
 
 @pytest.mark.parametrize(("field", "steps"), [("silt", 1), ("alias", 2), ("depth", 2)])

@@ -21,10 +21,11 @@ from livesteer.rank.collectives.comm import Communicator, least_of
 class Proposal:
     """For one boundary. `least` holds the reduced words, or None while no reduction has seen the present state."""
 
-    __slots__ = ("_is_single", "_propose", "least", "width")
+    __slots__ = ("_is_single", "_propose", "is_stale", "least", "width")
 
     def __init__(self, propose: Callable[[], Any]) -> None:
         self.least: Sequence[float] | None = None
+        self.is_stale = True  # This rank's state has changed since the solver was last asked.
         self.width = 0  # The ballot has had so many of its words.
         self._propose = propose
         self._is_single = True
@@ -32,6 +33,7 @@ class Proposal:
     def ask(self) -> list[float]:
         """This rank's words."""
         given = self._propose()
+        self.is_stale = False
         if type(given) is float:
             self._is_single = True
             return [given, 1.0] if given == given else [0.0, 0.0]

@@ -9,6 +9,9 @@ box just votes. A parameter's set ends alike on all ranks, so each knows its fat
 
 Most commands need no vote of their own, since they share one (tentative.py). Either way, a built-in write is staged in
 `_examine` and committed in `_handle`.
+
+A solver may work out diagnostics as it proposes. So that no command's result depends on when it arrived, the solver has
+proposed since the last change before a check, a handler, a `where`, or a command with a reaction begins.
 """
 
 from __future__ import annotations
@@ -131,6 +134,7 @@ class Applier:
         if not is_checked:
             self._begin(rules)
         self.verdicts.note_change()
+        self._prepare_solver(command)
         if rules.stages_writes and self._sets_plain_values(command):
             self._handle(command, arrays, None, {}, is_promised=True)
             self._bindings.end_bounds()
@@ -177,6 +181,7 @@ class Applier:
     def try_out(self, command: Command) -> Tried:
         """Do as much of a command as can be taken back. It calls no collective."""
         self._begin(rules_of(command.format))
+        self._prepare_solver(command)
         target = self.targets.get(command.key)
         is_write = command.builtin and type(command.args.get("field")) is str
         if target is None:  # The holders of parameters must first tell this rank their values.
@@ -220,6 +225,18 @@ class Applier:
         bindings.edited.clear()
         self._by_builtin.clear()
         self._checked.clear()
+
+    def _prepare_solver(self, command: Command) -> None:
+        """Call it before anything is staged, since the solver must not propose between a write and its reaction."""
+        if self.verdicts.proposal and (not command.builtin or self._reactions.follow(command.effects)):
+            self._update_diagnostics()
+
+    def _update_diagnostics(self) -> None:
+        if (proposal := self.verdicts.proposal) and proposal.is_stale and not self._reactions.owed:
+            edited = set(self._bindings.edited)
+            with suppress(Exception):  # It is asked again after the command, which may be the cure.
+                proposal.ask()
+            self._bindings.edited &= edited  # What it has edited is not the command's doing.
 
     def _sets_plain_values(self, command: Command) -> bool:
         """Whether it is a set of parameters that can't fail, and so needs no word from the other ranks."""
@@ -432,6 +449,7 @@ class Applier:
                 cause = refused.cause or Cause.DECLARATION
                 results.append(replace(refused, fate="failed", decided=True, cause=cause))
                 break
+            self._prepare_solver(part)
             if originals and place == first_own:
                 left = originals.fingerprint()
             earlier = originals if place < first_own else None
@@ -484,6 +502,7 @@ class Applier:
 
     def _put_back_cells(self, originals: Originals, is_right: bool) -> bool:
         """Collective. False, with nothing done on any rank, unless it `is_right` and is possible on all."""
+        self.verdicts.note_own_change()  # Parameters may be put back even so.
         if not self.verdicts.on_all(is_right and originals.stand()):
             return False
         for step in (originals.prepare, originals.put_back_cells):
@@ -551,6 +570,7 @@ class Applier:
     def conclude_reactions(self, error: str, result: Result = _FIT, is_whole: bool = False) -> Result:
         """Collective, once a command's reactions have run. A failure of the command itself stays its outcome."""
         self._reacted = True
+        self.verdicts.note_own_change()
         self.doubt_bindings()
         has_failed = result.fate == "failed" and result.decided
         own = self._failure(Cause.REACTION, error) if error else _FIT if has_failed else result
@@ -592,6 +612,7 @@ class Applier:
             return self._failure(Cause.HANDLER, describe(failure))
         finally:
             self._bindings.keeper = None
+            self.verdicts.note_own_change()
 
     def _result_of_call(self, target: Steerable, command: Command, pieces: int | None) -> Result:
         declared = target.spec.commands[command.name].params.values()
@@ -600,9 +621,8 @@ class Applier:
         return Result("applied", False, pieces or 0)
 
     def _stage(self, target: Fielded, command: Command, arguments: dict[str, Any]) -> Staged:
-        if "program" in command.args and (proposal := self.verdicts.proposal):  # `where` may read its diagnostics.
-            with suppress(Exception):  # It is asked again after the write, which may be the cure.
-                proposal.ask()
+        if "program" in command.args:
+            self._update_diagnostics()
         hidden, gaps = arguments.pop("hidden", 0), arguments.pop("gaps", 0)
         with np.errstate(all="ignore"):
             staged = stage(target, command.name, **arguments)

@@ -273,6 +273,7 @@ class Commands:
     def take_back(self) -> None:
         self.tentative.take_back()
         self._plans.put_back_early()
+        self.verdicts.note_own_change()
 
     def choose(self, ready: int, may_meet: bool) -> tuple[list[Command], int]:
         """For `end_step`: the entries up to `ready` that run before its reduction, and the last that it is to apply.

@@ -129,6 +129,7 @@ class Tentative:
         while len(self._done) > kept:
             if originals := self._done.pop()[0].originals:
                 has_written = True
+                self._applier.verdicts.note_own_change()
                 with suppress(Exception):  # `on_edit` has already let these very rows be written.
                     originals.prepare()
                 try:

@@ -72,6 +72,11 @@ class Verdicts:
         if self.proposal:
             self.proposal.least = None
 
+    def note_own_change(self) -> None:
+        """Call it when this rank's state has changed, or a change has been taken back."""
+        if self.proposal:
+            self.proposal.is_stale = True
+
     def agree(self, value: float) -> float:
         """`Steering.agree`, for a handler or a reaction. Its reduction has the shape of `conclude`'s."""
         is_number = value == value
