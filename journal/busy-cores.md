@@ -45,9 +45,13 @@ Settling the accounts takes a rank about 400 µs, which is about 0.16 points at 
 |---|---|
 | Periods grow to 4 s, and end early if the budget of one is spent | A flood's first 20 s added 5.01 to 5.04%, and slow spells cost refusals |
 | Periods are twice as long | At 100 ms steps, boundaries were shared too late, and 1.3 to 1.7% of a load that fits was refused |
-| **A period may have seven ballots, up to 3 s** | It changes nothing at steps under 140 ms |
+| A period may have seven ballots, up to 3 s | It changes nothing at steps under 140 ms, but a slow node was named late |
 
 The first two would have saved about 0.1 points at 100 ms. The gain of the third was not measured.
+
+**None was kept.** A rank tells of its work once a period, and a slow node must be named within 5 s. In the simulator, with 300 ms steps, a node was slowed at six different moments.
+It was named after 4.25 to 6.5 s with the third rule, and after 3.5 to 4.5 s with none. Lengthening only the periods that follow steady steps still gave up to 6 s.
+By the figure above, this gives up about 0.1 points at long steps. To have both, a rank would have to tell of its work at ballots.
 
 ## Two tests that failed by chance
 
