@@ -240,6 +240,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Checks and reviews
 
+- [A review of the budget's changed tests](budget-tests-reviewed.md)
+- [Are the tests that changed beside the watchdog as strict?](review-of-tests-beside-the-watchdog.md)
 - [Testing the one call for the end of a step](end-of-step-testing.md)
 - [The simulator generates solver programs](generated-programs.md)
 - [Laying the tests out by subject](tests-layout.md)

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 862: 784 fixed, 49 partly fixed, 3 open, 20 shown to be impossible, 6 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 864: 786 fixed, 50 partly fixed, 4 open, 20 shown to be impossible, 4 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -79,12 +79,12 @@ some of them. Of 862: 784 fixed, 49 partly fixed, 3 open, 20 shown to be impossi
 | [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | shown to be impossible | A client that keeps asking, on an overloaded token, sees few steps |
 | [1405](bug-1405-large-tracks-forgotten-together.md) | fixed | Many or large forgotten tracks can lose their final maps |
 | [1414](bug-1414-early-checkpoint-shifts-records.md) | fixed | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
-| [1430](bug-1430-records-repay-slowly.md) | tried and failed | A record that has run ahead takes half of its share for up to 100 s |
-| [1432](bug-1432-handlers-in-turn-taken-for-a-stop.md) | tried and failed | A group whose handlers are slow on different ranks is taken for a stop |
 | [1522](bug-1522-five-older-limits-are-missed.md) | tried and failed | Five limits of release 8e48277's tests are missed |
 | [1523](bug-1523-no-last-step-without-last.md) | shown to be impossible | If a solver passes no `last`, its last step can't be queried |
 | [1524](bug-1524-tokens-of-an-old-folder-are-in-doubt.md) | shown to be impossible | The tokens of a folder from before 8e48277 are refused until they are adopted |
 | [1525](bug-1525-dear-record-is-thinned-late.md) | tried and failed | A record that makes uneven ranks meet is thinned only after 15 to 30 s |
+| [1540](bug-1540-acked-handlers-wait-for-spaced-batches.md) | partly fixed | Acked handlers wait long once batches come seconds apart |
+| [1541](bug-1541-untimed-reactions-refuse-timetables.md) | open | A cheap reaction that has never run gets ordinary schedules rejected |
 
 ## Fixed
 
@@ -853,7 +853,9 @@ some of them. Of 862: 784 fixed, 49 partly fixed, 3 open, 20 shown to be impossi
 | [1417](bug-1417-final-map-lacks-a-closing.md) | fixed | A final map lacks a command that applied after the last `publish` |
 | [1418](bug-1418-orders-race-with-a-resume.md) | fixed | `orders()` can lack a confirmed order just as a resume is first heard |
 | [1419](bug-1419-alarms-lists-a-forgotten-alarm.md) | fixed | While a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed |
+| [1430](bug-1430-records-repay-slowly.md) | fixed | A record that has run ahead takes half of its share for up to 100 s |
 | [1431](bug-1431-first-write-waits-for-an-import.md) | fixed | Each client's first write waited 18 ms for an import |
+| [1432](bug-1432-handlers-in-turn-taken-for-a-stop.md) | fixed | A group whose handlers are slow on different ranks is taken for a stop |
 | [1460](bug-1460-reading-taken-for-headings.md) | fixed | `follow --columns 1 2` took a row of readings for the headings |
 | [1461](bug-1461-rows-taken-for-titles.md) | fixed | A table's first rows were dropped if they had another delimiter |
 | [1462](bug-1462-lines-of-units-passed-over.md) | fixed | Some lines that state a table's units were passed over |
