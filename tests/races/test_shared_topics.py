@@ -12,14 +12,8 @@ from tests.races.test_subscriptions import LANES, gaps, watching
 from tests.simulator.seams import watch
 from tests.simulator.traffic import Team
 
-BILLED_TWICE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="bug 1035: a query that went a step early is billed again"
-)
 
-
-@pytest.mark.parametrize(
-    ("lane", "anns_every"), [("", 1), pytest.param("boundary", 1, marks=BILLED_TWICE), *[(it, 10) for it in LANES]]
-)
+@pytest.mark.parametrize(("lane", "anns_every"), [("", 1), ("boundary", 1), *[(it, 10) for it in LANES]])
 def test_a_shared_view_goes_on_at_the_pace_of_whoever_can_pay(boot, monkeypatch, lane, anns_every):
     broke, charged, has_room, admit = set(), [], Scheduler.has_room, Scheduler.admit
     monkeypatch.setattr(
