@@ -76,4 +76,4 @@ They are strict expected failures of bug 911. Each was run with seeds 0 to 23, b
 | All stations are slow | 4, 10, 15, 23 | 1, 5, 13 |
 | One gateway is distant, and a client moves three times where two are allowed | None | 0 |
 
-The first is the old fault at its old rate. The second is too rare to tell from chance, so it may be new, and its cause was not traced. While it is an expected failure, only its twin in the boundary lane guards the other checks.
+The first is the old fault at its old rate. The second is too rare to tell from chance, so it may be new, and its cause was not traced. Its mark excuses only the checks of the clients' moves.
