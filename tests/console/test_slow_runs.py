@@ -11,8 +11,9 @@ from tests.support import wait_until
 from tests.support.slow_links import model
 
 
-def test_the_map_waits_for_ranks_that_answer_between_slow_steps(start_cluster, page):
-    """The arrays are too large to copy within the budget."""
+def test_the_map_waits_for_ranks_that_answer_between_slow_steps(start_cluster, page, monkeypatch):
+    """The lane is fixed, since whether a copy fits the budget depends on the machine's speed."""
+    monkeypatch.setenv("LIVESTEER_LANE", "boundary")
     cluster = start_cluster(nodes=1, ranks=1, mpi=True, command=model(4096, 5), budget=0.005)
     console = Console(page).open(cluster)
     console.shows("#vitals", re.compile(r"per step\d{4}"))

@@ -10,6 +10,7 @@ import pytest
 
 import livesteer
 from livesteer.launch import branching
+from livesteer.launch.collecting import wait_until_saved
 from tests.support import wait_until
 from tests.support.basin import basin, cluster_of, shell
 from tests.system.support import LIVESTEER
@@ -78,6 +79,7 @@ def test_it_can_be_read_when_the_run_has_ended_and_its_ranks_are_gone(tmp_path):
         wait_until(lambda: (run.status().step or 0) > 300)
         run["water"].track("peak", "level", shape=(4, 4)).wait()
         ended = cluster.end_simulation()["steps"]
+        assert wait_until_saved(cluster.connect) == []  # `livesteer run` does this before it ends the roles.
     argv = [*LIVESTEER, "run", "--dir", str(cluster.folder), "--resume", "--stay", "--", "true"]
     with subprocess.Popen(argv) as roles:
         try:
