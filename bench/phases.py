@@ -27,6 +27,7 @@ from bench.gatherer import Gatherer
 from bench.load import CONNECT_S, run_load
 from bench.overhead import Span, added_time
 from bench.record import Header, Record
+from bench.timeline import breakdown
 from bench.turns import TURN_S, Follower, LoadClock, Plan
 from bench.waits import Steps, Waits, percentile
 from bench.workload import STORM_RATE, Load
@@ -302,6 +303,7 @@ def service(record: Record, steps: Steps, span: Span, gatherer: Gatherer) -> dic
         "refusal_p99": in_ms([it.done - it.sent for it in asked if it.status == "overloaded"], 0.99),
         "applied_per_s": round(sum(inside(it.confirmed or 0) for it in record.ordered) / seconds, 1),
         "p99_by_kind": {kind: in_ms(some, 0.99) for kind, some in sorted(by_kind.items()) if some},
+        "wait_parts": breakdown.of_queries(asked, steps),
         "failures": dict((waits.failures + gatherer.failures).most_common(4)),
     }
     for label, kind in (("", "queries"), ("ack_", "command ack"), ("confirm_", "command applied")):

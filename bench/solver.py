@@ -7,15 +7,18 @@ It changes Saltmarsh from outside, so that earlier releases of it can be timed i
 
 from __future__ import annotations
 
+import os
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from bench.collectives import Collectives
 from bench.sweeps import Sweeps
+from bench.timeline.marks import FOLDER_NAME, Marks
 from bench.turns import TurnTaker, plan_params
 
 
@@ -42,9 +45,11 @@ def by_three_calls(steering: Any, model: Any) -> Callable[..., Any]:
 def take_turns(follower: str, sweeps: Sweeps, collectives: Collectives, three_calls: bool = False) -> None:
     from saltmarsh import steered
 
+    marks = Marks(Path(os.environ[FOLDER_NAME])) if FOLDER_NAME in os.environ else None
+
     class Turning(steered.Steered):
         def declare(self, model: Any) -> None:
-            self._taker, self._fetched_step = TurnTaker(follower, model.comm, sweeps), -1
+            self._taker, self._fetched_step = TurnTaker(follower, model.comm, sweeps, marks), -1
             super().declare(model)
             self._plan = self._steering.parameters("turns", **plan_params())
             self._agree = getattr(self, "agree", None)

@@ -23,6 +23,7 @@ from itertools import cycle
 from typing import Any, NamedTuple, Protocol
 
 from bench.sweeps import spin
+from bench.timeline.marks import Marks
 from livesteer import Param
 
 TICK_S = 0.001
@@ -76,11 +77,12 @@ class Noise(Protocol):
 class TurnTaker:
     """A rank's side. The solver calls the library at a boundary only if `steers` is true, and then calls `passed`."""
 
-    def __init__(self, follower: str, comm: Any, sweeps: Noise | None = None) -> None:
+    def __init__(self, follower: str, comm: Any, sweeps: Noise | None = None, marks: Marks | None = None) -> None:
         self.steers = True
         self._follower = follower if comm.rank == 0 else ""
         self._comm = comm
         self._sweeps = sweeps
+        self._marks = marks
         self._first_step = self._last_step = -1
         self._link: socket.socket | None = None
         self._plan = Plan()
@@ -97,6 +99,8 @@ class TurnTaker:
 
         `causes` are those of the collectives that this step has had inside steering's calls.
         """
+        if self._marks:
+            self._marks.passed(step, self.steers)
         if self.steers and self._follower and step <= self._last_step:
             self._collectives.append((step, causes))
         if self.steers and params["seed"] != self._plan.seed:
@@ -105,6 +109,8 @@ class TurnTaker:
             self._first_step, self._last_step = step + 1, step + self._plan.steps
             if self._sweeps:
                 self._sweeps.begin()
+            if self._marks:
+                self._marks.begin()
         elif self._in_steered_turn and not self.steers:
             spin(self._plan.planted_s)
         planned, steered_before = next(self._order, None), self.steers
@@ -113,6 +119,8 @@ class TurnTaker:
             self._in_steered_turn = planned is not False
             self._switch(step + 1)
         if step == self._last_step:
+            if self._marks:
+                self._marks.end(self._comm.rank)
             imbalance_s = self._sweeps.end(self._comm) if self._sweeps else []
             self._send({"first": self._first_step, "imbalance_s": imbalance_s, "collectives": self._collectives})
             self._collectives = []

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 import livesteer
 from bench import report
 from bench.check import check
@@ -16,6 +18,7 @@ from bench.roofline import compare
 from bench.stage.episodes import episodes
 from bench.stage.reports import MEET_S, Reports
 from bench.stage.script import FAULT_GAP_S, FAULT_LEAD_S, STEADY_S, TURNS_S, Run, Script, Step
+from bench.timeline import breakdown
 from bench.turns import Follower
 from bench.workload import Load
 from saltmarsh import Options
@@ -62,6 +65,7 @@ class Client:
         began = time.time()
         if step.kind == "turns":
             phase = driver.by_turns(step.load, step.seconds or TURNS_S)
+            phase.row["timeline"] = self._timeline(driver.sent, phase.span)
         elif step.kind == "faults":
             phase = self._faults(driver, step)
         else:
@@ -77,6 +81,13 @@ class Client:
         sizes = {"ranks": self.script.ranks, "nodes": len(self.script.cluster.nodes), "began": began}
         row |= sizes | {"memory_mb": self.reports.memory_mb(began)}
         return row | {"check": verdict.summary(), "faults": verdict.faults[:20]}
+
+    def _timeline(self, number: int, span: Span) -> dict[str, Any]:
+        nodes = self.script.cluster.nodes
+        rows = self.reports.timeline(nodes)
+        np.savez_compressed(self.out / f"timeline-{self.run.name}-{number}", rows)
+        ended = rows["first_released"][0]
+        return breakdown.of_steps(rows[:, (ended >= span[0]) & (ended <= span[1])], nodes)
 
     def _roofline(self, driver: Driver, step: Step) -> dict[str, Any]:
         """Livesteer idles in the bare tree's turns. The limit on waits is that tree's, with replies of a few bytes."""
@@ -122,6 +133,8 @@ def _print(row: dict[str, Any]) -> None:
     print("    % of a core, median/most: " + ", ".join(busiest))
     if kinds := row.get("p99_by_kind"):
         print("    p99: " + ", ".join(f"{kind} {report.brief(ms)}" for kind, ms in kinds.items() if kind != "queries"))
+    for line in breakdown.lines(row):
+        print(f"    {line}")
     for gather in row.get("gathers", ())[:2]:
         print(f"    gathered {gather['bytes'] / 1e9:.2f} GB in {gather['seconds']:.1f} s")
     for it in row.get("episodes", ()):

@@ -20,6 +20,7 @@ from bench.roofline import tree
 from bench.setting import flags
 from bench.stage.reports import Report, join
 from bench.stage.script import FREEZE_S, Fault, Script
+from bench.timeline import marks
 from bench.usage import private_mb
 
 REPORT_EVERY_S, FAMILY_EVERY_S = 1.0, 10.0
@@ -83,7 +84,7 @@ class Machine:
     def _spawn(self, role: str, cores: list[int], *words: str) -> None:
         run = self._data / "run"
         own = {"LIVESTEER_DIR": str(run), "LIVESTEER_NODE": self.host, "SALTMARSH_TOKEN": self._token.hex()}
-        own[tree.TOKEN_NAME] = self.script.bare_token
+        own |= {tree.TOKEN_NAME: self.script.bare_token, marks.FOLDER_NAME: str(self._data / "timeline")}
         with (self._out / f"{role}.log").open("a") as log:
             command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m", *words]
             self._started[role] = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | own)
@@ -125,6 +126,9 @@ class Machine:
         busy_s = times.user + times.nice + times.system + times.irq + times.softirq
         report, self._caused = Report(time.time(), {"machine": busy_s}, {}, "", [], self._caused), []
         report.ranks_per_core = self._ranks_per_core
+        if self._ranks_per_core:
+            ranks, cores = len(self.script.ranks_on(self.host)), len(os.sched_getaffinity(0))
+            report.timeline = marks.join(self._data / "timeline", ranks, cores)
         for role, process in self._started.items():
             report.cpu_s[role] = report.memory_mb[role] = 0.0
             # Reading every rank each second would itself take a share of a small machine.

@@ -21,6 +21,7 @@ import numpy as np
 from msgspec import Struct
 
 from bench.overhead import Span
+from bench.timeline.marks import ROW
 from bench.waits import Steps
 from saltmarsh.comm.sockets import Address, TokenListener, dial
 
@@ -37,6 +38,7 @@ class Report(Struct, array_like=True):
     ended: list[str] = []  # roles that should still be running
     faults: list[tuple[float, str]] = []  # that it has caused since its last report
     ranks_per_core: float = 0.0
+    timeline: bytes = b""  # the rows of the turns that have just ended
 
 
 def join(client: Address, token: bytes, index: int) -> socket.socket:
@@ -58,6 +60,7 @@ class Reports:
         self.by_host: dict[str, list[Report]] = {}
         self._links: list[socket.socket] = []
         self._trouble: list[str] = []
+        self._timelines: dict[str, bytes] = {}
         self._last_step_at = 0.0
         step_log.write_text("")
 
@@ -103,6 +106,8 @@ class Reports:
         with suppress(OSError, msgspec.DecodeError), link.makefile("rb") as lines:
             for line in lines:
                 reports.append(report := msgspec.json.decode(line, type=Report))
+                if report.timeline:
+                    self._timelines[host], report.timeline = report.timeline, b""
                 if report.steps:
                     with self._step_log.open("a") as log:
                         log.write(report.steps)
@@ -127,6 +132,11 @@ class Reports:
         now = time.time()
         self.wait_for(lambda: self._last_step_at > now, "rank 0's next step", STEP_WAIT_S)
         return Steps.read(self._step_log)
+
+    def timeline(self, nodes: Sequence[str]) -> np.ndarray:
+        """Each node's rows for the turns that have just ended."""
+        self.wait_for(lambda: len(self._timelines) == len(nodes), "every node's timeline", STEP_WAIT_S)
+        return np.array([np.frombuffer(self._timelines.pop(node), ROW) for node in nodes])
 
     def cpu_percent(self, spans: Sequence[Span]) -> dict[str, dict[str, float]]:
         """Percent of a core within the spans: the median, the most and the sum over the machines that have each role.
