@@ -152,6 +152,15 @@ async def test_a_subscription_fails_if_a_resumed_run_ends_short_of_its_clients_c
     assert failure["final"] and failure["code"] == "unavailable" and "command 1" in failure["message"]
 
 
+async def test_only_the_runs_last_update_may_lack_the_cause_of_a_conflict(served, web):
+    served.world.applied = 1
+    async with web.get(UPDATES.format("echo") + "?seen=1,0,0,1") as response, asyncio.timeout(30):
+        await response.content.readline()
+        await evaluate(served, 4, index=0)
+        await evaluate(served, 5, index=0, ended=True)
+        assert json.loads(await response.read())["step"] == 5
+
+
 @pytest.mark.parametrize(
     ("holder", "mebibytes", "goes_on"), [("bob", 40, True), ("bob", 57, False), ("ann", 40, False)]
 )

@@ -323,3 +323,42 @@ def test_a_conflict_with_a_command_that_never_applies_leaves_the_ended_run_reada
     resume_to(world, None, 20)
     assert bob.call(lambda run: run.outcome(late)).status == "not_applied"
     assert values(bob).index == values(person(world, "cy")).index == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_after_a_conflict_a_subscription_shows_its_cause(boot, seed):
+    world = boot(seed, gateways=3, toy=Timed, step_s=0.01)
+    users, stale, conflicts = [person(world, f"user{number}") for number in range(4)], [], []
+
+    async def add_five_times(run):
+        added = cause = 0
+        async for seen in run["gate"].subscribe("values"):
+            if seen.index < cause:
+                stale.append((seen.index, cause))
+            try:
+                await run["gate"].set(opening=seen.value["opening"] + 1, based_on=seen)
+                added += 1
+            except Conflict as error:
+                conflicts.append(cause := error.entries[-1].index)
+            if added == 5:
+                return
+
+    tasks = [user.process.create_task(add_five_times(user.run)) for user in users]
+    world.until(lambda: all(it.done() for it in tasks), "some have not added their share", 60)
+    assert [it.result() for it in tasks] == [None] * 4 and len(conflicts) > 10
+    assert stale == []
+
+
+def test_a_subscription_ends_with_the_run_though_the_cause_of_a_conflict_never_applied(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    run_to(world, 60)
+    late = done(ann, opening(3)).index
+    world.job.kill()
+    assert conflict(bob, opening(4, based_on=0)) == [late]
+    resume_to(world, None, 20)
+
+    async def indices(run):
+        return [it.index async for it in run["gate"].subscribe("values")]
+
+    assert bob.call(indices) == [0]

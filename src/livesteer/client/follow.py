@@ -131,7 +131,7 @@ class Follower:
             waiting.clear()
         else:
             reply = waiting.popleft()[0]
-        is_old = (reply.attempt, reply.step) < (seen.attempt, seen.step) or reply.index < seen.index
+        is_old = (reply.attempt, reply.step) < (seen.attempt, seen.step) or reply.index < seen.index_due(reply.ended)
         # Another gateway may reach the ranks that this one has just lost.
         if is_old or (reply.missing and not (self._last and self._last.missing)):
             self._is_current = False

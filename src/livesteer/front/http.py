@@ -65,7 +65,7 @@ class Options(Struct, forbid_unknown_fields=True):
 
 
 class SeenOptions(Options):
-    seen: Annotated[str, Meta(pattern=r"^[0-9]{1,18},-?[0-9]{1,18},[0-9]{1,18}$")] = "0,-1,0"
+    seen: Annotated[str, Meta(pattern=r"^[0-9]{1,18},-?[0-9]{1,18}(,[0-9]{1,18}){1,2}$")] = "0,-1,0"
 
     @property
     def newest_seen(self) -> api.Seen:

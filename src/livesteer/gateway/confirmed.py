@@ -26,6 +26,6 @@ class Confirmed:
         index = run_state.applied if log.is_unread else log.saved
         if run_state.published and (run_state.attempt != log.attempt or (log.attempt > 1 and index <= self._inherited)):
             index = min(index, run_state.applied)
-        if seen.awaited > index and not (log.sealed and run_state.has_no_ranks):  # An ended run will apply no more.
-            index = seen.awaited
+        if seen.awaited > index:
+            index = max(index, seen.index_due(log.sealed and run_state.has_no_ranks))
         return seen if index <= seen.index else api.Seen(seen.attempt, seen.step, index)

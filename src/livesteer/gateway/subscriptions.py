@@ -143,7 +143,7 @@ class Subscriptions:
             return None
         subscriber.held_since = math.inf
         update = Update(response, self._loop.time())
-        if update.shown.index < subscriber.seen.index:  # A command has been confirmed meanwhile.
+        if update.shown.index < subscriber.seen.index_due(update.shown.ended):  # It has heard of a command meanwhile.
             return self.open(subscriber)
         if not updates.is_news(update.shown, subscriber.last, request.every):
             sink.tell(api.Ack(request.id, update.shown.index))

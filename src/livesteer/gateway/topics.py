@@ -66,7 +66,7 @@ class Subscriber:
     def offer(self, update: Update, is_due: bool) -> None:
         """An update that is not due is sent only if it tells of more than a later step.
 
-        It must have the connection's confirmed commands, and be no older than what that had seen at the one before.
+        It must have the commands that a query would, and be no older than what had been seen at the one before.
         If it had to be as new as all answers since, a quick subscription would starve a slower one.
         """
         request, shown = self.request, update.shown
@@ -74,7 +74,7 @@ class Subscriber:
         if self.is_closed or not updates.is_news(shown, self.last, every):
             return
         before, seen = request.seen, self.seen
-        if shown.index >= seen.index and (shown.attempt, shown.step) >= (before.attempt, before.step):
+        if shown.index >= seen.index_due(shown.ended) and (shown.attempt, shown.step) >= (before.attempt, before.step):
             self.is_owed = not self.sink.push(self, update)
             if not self.is_owed:
                 self.last, request.seen = shown, seen

@@ -76,7 +76,11 @@ class Seen(Struct, frozen=True, array_like=True):
     attempt: int = 0
     step: int = -1
     index: int = 0  # This is the last of its commands that it knows to be applied. It waits for that after a resume.
-    awaited: int = 0  # It has had a conflict with this entry, which may never apply. Only queries wait for that.
+    awaited: int = 0  # It has had a conflict with this entry, which may never apply. Only views wait for that.
+
+    def index_due(self, has_ended: bool) -> int:
+        """The last command that a view's reply must show. A run that has ended will apply no more."""
+        return self.awaited if self.awaited > self.index and not has_ended else self.index
 
     def then(self, attempt: int, step: int, index: int, awaited: int = 0) -> Seen:
         """Once that has been seen too."""
