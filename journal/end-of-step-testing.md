@@ -68,6 +68,20 @@ A request adds at most one proposal, and none if it runs ahead. A lone handler o
 Two things were left out. To propose before `on_edit` would add a proposal to every write of a solver that has one, so the manual says that the rule doesn't cover it.
 The step's regular proposal could be skipped if a check has just caused one. That would save 0.03 a step here, but that call also times the function and renews bounds.
 
+## A contract for the hooks
+
+That rule left out `on_edit`, `on_access` and the fields' functions. All three run before the proposal in a step whose commands come first, and after it in any other.
+The worst case is an `on_access` that copies a diagnostic into a field. It runs once a boundary, so in a step with a write, replies named this step and held the last one's values.
+
+| Option | Cost | Chosen |
+|---|---|---|
+| Propose before every hook | One more proposal on every rank in each step with commands, which is a sweep of the mesh in most real solvers. It doesn't cure `on_access`, whose copy would still lack the write | No |
+| Call `on_access` again after each proposal | If it copies the solver's state into the array that a command has just written, it undoes that write | No |
+| A contract, "independent hooks", that the checking mode tests | Nothing in an ordinary run | Yes |
+
+The check runs the hooks, proposes, copies the fields, runs the hooks again and compares. It also asks each writable field's function on both sides of the proposal.
+Before this, the checking mode proposed first, and so hid the fault. It can't see a hook that carries a diagnostic into a variable that is bound to no field.
+
 ## What else held
 
 | Trial, with real processes | Size | Result |

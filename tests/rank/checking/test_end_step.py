@@ -1,6 +1,7 @@
 """The checking mode, for solvers that end a step with one call."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import count
 from threading import Barrier
 
@@ -114,3 +115,24 @@ def test_the_layouts_callback_is_checked_though_nobody_looks(side):
         return lambda step, last: steering.end_step(step, step, float, last=last)
 
     expect(run(solver), None if side == 4 else Contract.FITTING_ARRAYS)
+
+
+@pytest.mark.parametrize("reader", ["nobody", "on_access", "on_edit", "binding"])
+def test_no_hook_may_use_what_the_proposal_works_out(reader):
+    def solver(steering, rank):
+        mesh, levels, worked_out = water(steering, rank), np.zeros((2, 2, 4, 4)), [0]
+        mesh["h"] = lambda: levels[worked_out[0] % 2 if reader == "binding" else 0]
+
+        def hook(name, *_):
+            levels[0, 0, 0, 0] = worked_out[0] * (reader == name) or levels[0, 0, 0, 0]
+
+        def end(step, last):
+            levels[1] += 1
+            steering.end_step(step, step, lambda: worked_out.__setitem__(0, step) or 1.0, last=last)
+
+        steering.on_access(partial(hook, "on_access"))
+        mesh.on_edit = partial(hook, "on_edit")
+        return end
+
+    error = run(solver, builtin("add", value=1.0, region=[0, 0, 4, 1]))
+    expect(error, None if reader == "nobody" else Contract.INDEPENDENT_HOOKS)

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import hashlib
-from collections.abc import Callable, Collection, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -50,6 +50,26 @@ class Snapshot:
 
     def differs_from(self, other: Snapshot) -> np.ndarray:
         return (self.cells != other.cells) & ((self.cells == self.cells) | (other.cells == other.cells))
+
+
+@contextmanager
+def hooks_around(findings: Findings, run_hooks: Callable[[], None], objects: Collection[Steerable]) -> Iterator[None]:
+    """Around a step's first proposal. An ordinary run calls the hooks on either side of it, as its commands arrive."""
+    run_hooks()
+    owners = [it for it in objects if isinstance(it, Fielded)]
+    early = [Snapshot(it, field) for it in owners for field in it.stored if it.stored[field].writable]
+    yield
+    for before in early:
+        after = before.again()
+        if after and not is_same(before.values, after.values) and before.cells.tobytes() != after.cells.tobytes():
+            evidence = "is bound to a function that gives another array once the solver has proposed"
+            findings.note(Contract.INDEPENDENT_HOOKS, str(before.owner.misfit(before.field, evidence)))
+    proposed = [Snapshot(it, field) for it in owners for field in it.stored]
+    run_hooks()
+    for before in proposed:
+        if not (after := before.again()) or before.cells.tobytes() != after.cells.tobytes():
+            evidence = "changes when on_access or on_edit is called again, once the solver has proposed"
+            findings.note(Contract.INDEPENDENT_HOOKS, str(before.owner.misfit(before.field, evidence)))
 
 
 class Handlers:

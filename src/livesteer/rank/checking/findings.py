@@ -25,6 +25,10 @@ class Contract(Enum):
     STEADY_PROPOSALS = (
         "The function that end_step is given may run many times in a step, so it must only read the state"
     )
+    INDEPENDENT_HOOKS = (
+        "on_access, on_edit and a writable field's function may be called before the function that proposes, so they "
+        "must not use what it works out. Bind a field to the diagnostic itself, or have that function fill the field"
+    )
     REQUESTS_TAKEN = "Take each request's calls from its queue before a checkpoint, or a resumed run lacks them"
     FITTING_ARRAYS = "At each step's end, each field's function must give an array that fits the layout"
     OWN_MEMORY = "Bind the memory that the solver computes from, give the field a setter, or declare it read-only"

@@ -5,6 +5,9 @@ from __future__ import annotations
 import logging
 import sys
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import islice
 from typing import Any, TypeVar
 
 import numpy as np
@@ -14,11 +17,12 @@ from livesteer.model.region import brief
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.boundary import parting
 from livesteer.rank.checking import objects
-from livesteer.rank.checking.commands import Handlers, Traces
+from livesteer.rank.checking.commands import Handlers, Traces, hooks_around
 from livesteer.rank.checking.findings import Contract, Findings, calmly
 from livesteer.rank.checking.loans import Loans
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.commands.undo import _row_numbers
+from livesteer.rank.log.ledger import decode_command
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import Parameters
@@ -28,6 +32,7 @@ from livesteer.rank.steering import Steering
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
+_WRITES_FORESEEN = 8  # `on_edit` is tested for the writes among so many of the next commands.
 
 
 class _Publisher(Publisher):
@@ -108,13 +113,30 @@ class CheckedSteering(Steering):
         if self._is_checking():
             proposes = f"no function{', last=True' * bool(last)}"
             if callable(propose):
-                first, second = np.array(propose()), np.array(propose())
-                proposes = f"a function that gives {first.size} values"
-                if repr(first.tolist()) != repr(second.tolist()):
-                    evidence = f"two calls in a row have proposed {brief(first.tolist())} and {brief(second.tolist())}"
-                    self._findings.hint(Contract.STEADY_PROPOSALS, "", evidence)
+                proposes = f"a function that gives {self._check_proposal(step, propose)} values"
             self._findings.meet(f"end_step({step}) with {proposes}")
         return super().end_step(step, time, propose, last=last)
+
+    def _check_proposal(self, step: int, propose: Callable[[], Any]) -> int:
+        """Returns how many values it gives. The solver's hooks run before it and after it, and must not tell which."""
+        with hooks_around(self._findings, partial(self._run_hooks, step), self._objects.own.values()):
+            first, second = np.array(propose()), np.array(propose())
+        if repr(first.tolist()) != repr(second.tolist()):
+            evidence = f"two calls in a row have proposed {brief(first.tolist())} and {brief(second.tolist())}"
+            self._findings.hint(Contract.STEADY_PROPOSALS, "", evidence)
+        return first.size
+
+    def _run_hooks(self, step: int) -> None:
+        """`on_access`, and `on_edit` for each field that a built-in command is about to write."""
+        if on_access := self._boundary.presenter.on_access:
+            on_access()
+        repeats = self._commands._repeats
+        count = repeats.succeeded_at(step, _WRITES_FORESEEN) if repeats.steps else _WRITES_FORESEEN
+        for command in [decode_command(it.body) for it in islice(self._ledger.pending, count)]:
+            owner = self._commands.targets.get(command.key)
+            if command.builtin and isinstance(owner, Fielded) and not owner.is_empty:
+                with suppress(Exception):  # The write will meet that, and be rejected.
+                    owner.announce(command.args["field"], None)
 
     def agree(self, value: float) -> float:
         if not (self._commands.applying or self._closed):
