@@ -75,4 +75,6 @@ def __getattr__(name: str) -> Any:
         return import_module("livesteer.aio")
     if name not in _HOMES:
         raise AttributeError(f"module 'livesteer' has no attribute {name!r}")
+    if _HOMES[name].startswith("rank."):
+        import_module("livesteer.model.extras").require_full_install()
     return getattr(import_module(f"livesteer.{_HOMES[name]}"), name)

@@ -15,9 +15,9 @@ from livesteer.cli import client_control, client_monitors, client_past, client_s
 from livesteer.cli.client_commands import Send, command_arguments, sending
 from livesteer.cli.client_options import connected, connection_options, last_kept_option, open_run, split_line
 from livesteer.cli.client_replies import check_out, check_whole, out_option, partial_option, present
-from livesteer.cli.client_tokens import token
 from livesteer.cli.client_words import FreeCommand, as_call, parse_arguments
 from livesteer.model.errors import BadRequest, SteeringError, UsageError
+from livesteer.model.extras import require_full_install
 
 if TYPE_CHECKING:
     from livesteer.client import Object, Run
@@ -235,6 +235,7 @@ def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> tuple[
 
 
 def _export(target: str | None, path: Path, data: str | None) -> None:
+    require_full_install()
     import asyncio
 
     from livesteer.client.places import default_target
@@ -263,5 +264,4 @@ COMMANDS = [
     *client_monitors.COMMANDS,
     history,
     budget,
-    token,
 ]

@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 Send = Callable[..., "Ticket"]  # It takes the options of a command.
 EXIT_IN_DOUBT = 3
 EXIT_RAN_IN_PART = 4
-_ENDINGS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_ENDINGS = [it for it in signal.Signals if it.name in ("SIGINT", "SIGTERM", "SIGHUP")]  # Windows lacks the last.
 
 _OPTIONS = (
     click.option(

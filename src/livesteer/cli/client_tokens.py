@@ -160,3 +160,6 @@ def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[st
         if (folder / HOSTS).exists() or not (folder / "runs" / cluster.run_id / SAVED).exists():
             return f"gateway{index} at {address} ({error or 'no answer'})"
     return None
+
+
+COMMANDS = [token]

@@ -42,6 +42,7 @@ from livesteer.model.entries import (
     Outcome,
 )
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
+from livesteer.model.extras import IS_LIGHT
 from livesteer.model.monitors import Monitor
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
@@ -582,7 +583,7 @@ async def open_run(
         await session.log_in(timeout_s)
         run = Run(session, timeout_s)
         if describe:
-            for path in PACKING:
+            for path in () if IS_LIGHT else PACKING:
                 load_view(path)  # Imported now, and not while the loop has queries to serve.
             with suppress(Unavailable):  # The run may not have begun. Its status and history can still be read.
                 await run.objects()

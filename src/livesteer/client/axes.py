@@ -195,8 +195,7 @@ def _left_in_file(array: Any, name: str) -> dict[str, Any] | None:
 
 
 def _system(attrs: dict[str, Any]) -> str:
-    import pyproj
-
+    pyproj = library("pyproj", "crs")
     if "grid_mapping_name" in attrs and not (attrs.get("crs_wkt") or attrs.get("spatial_ref")):
         try:
             return pyproj.CRS.from_cf(attrs).to_wkt()

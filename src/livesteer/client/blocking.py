@@ -14,11 +14,10 @@ import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import wraps
+from importlib import import_module
 from inspect import isawaitable, signature
 from queue import Empty, SimpleQueue
 from typing import Any, Concatenate, ParamSpec, TypeVar, Unpack
-
-import uvloop
 
 from livesteer.client import aio, compound, past, ticket
 from livesteer.client.declared import Declared, no_such_object, unless_declared
@@ -28,6 +27,7 @@ from livesteer.client.reply import Reply, whole
 from livesteer.client.session import seconds
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable, UsageError
+from livesteer.model.extras import IS_LIGHT
 from livesteer.wire import api
 
 _P = ParamSpec("_P")
@@ -41,7 +41,7 @@ class Worker:
     """The loop's thread. It stops at `stop`, or when the run and all that came from it are garbage."""
 
     def __init__(self) -> None:
-        self._loop = uvloop.new_event_loop()
+        self._loop = (asyncio if IS_LIGHT else import_module("uvloop")).new_event_loop()
         self._pid = os.getpid()
         self._lock = threading.Lock()
         self.closers: list[Callable[[], None]] = []  # The thread runs these as it stops.

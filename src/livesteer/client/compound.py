@@ -16,6 +16,7 @@ from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import GROUP
 from livesteer.model.errors import BadRequest
+from livesteer.model.extras import IS_LIGHT
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api
 
@@ -35,7 +36,7 @@ def view_args(
         if value:
             arguments.check_unshared(spec.name, view, params, given, option)
     if "packed" in params and spec.views[view].path in PACKING:
-        given.setdefault("packed", True)
+        given["packed"] = not IS_LIGHT and given.get("packed", True)  # Unpacking takes the kernels.
     return given
 
 

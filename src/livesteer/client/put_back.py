@@ -73,7 +73,7 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
     if spec.traits.roams:
         return {"values": np.asarray(gather.values[name][...]), "ids": gather.patches["id"]}
     meanings.check_unit("the mesh of values", SimpleNamespace(units=source.unit), spec.unit)
-    if source.crs and spec.crs:
+    if source.crs and spec.crs and source.crs != spec.crs:
         if not crs.same(source.crs, spec.crs):
             raise BadRequest(f"values is in {source.crs[:100]}, and {spec.name} in {spec.crs[:100]}; reproject it")
         crs.check_same_heights(source.crs, spec)

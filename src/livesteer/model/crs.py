@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livesteer.model.errors import BadRequest
+from livesteer.model.extras import library
 from livesteer.model.spec import ObjectSpec
 
 DEGREES = "OGC:CRS84"  # longitude and latitude on WGS 84
@@ -44,8 +45,7 @@ _WGS_84 = Globe(math.pi / 180, 6378137.0, 0.0818191908426215)
 @lru_cache(32)
 def system(text: str) -> Any:
     """A pyproj.CRS."""
-    import pyproj
-
+    pyproj = library("pyproj", "crs")
     try:
         return pyproj.CRS.from_user_input(text)
     except (pyproj.exceptions.CRSError, ValueError, TypeError):
@@ -88,8 +88,7 @@ def check_same_heights(text: str, spec: ObjectSpec) -> None:
 @lru_cache(32)
 def transformer(source: str, target: str) -> Any:
     """A pyproj.Transformer for x and y. It never passes over a change of datum, which can be hundreds of metres."""
-    import pyproj
-
+    pyproj = library("pyproj", "crs")
     try:
         return pyproj.Transformer.from_crs(
             system(source).to_2d(), system(target).to_2d(), always_xy=True, allow_ballpark=False
@@ -158,8 +157,7 @@ def coincide(one: str, other: str, box: tuple[float, ...], tolerance: float) -> 
     The box and the tolerance are in the second. A system that gives no datum is taken to have the other's, if it has
     the same ellipsoid or is on a sphere, as weather models are.
     """
-    import pyproj
-
+    pyproj = library("pyproj", "crs")
     if same(one, other):
         return True
     a, b = system(one).to_2d(), system(other).to_2d()
@@ -204,8 +202,7 @@ def may_be_degrees(box: Sequence[float]) -> bool:
 
 def roughly_meets(degrees: Sequence[float], spec: ObjectSpec) -> bool:
     """Whether a box of longitudes and latitudes may meet an object, if their datums are taken to be the same."""
-    import pyproj
-
+    pyproj = library("pyproj", "crs")
     try:
         rough = pyproj.Transformer.from_crs(DEGREES, system(spec.crs).to_2d(), always_xy=True)
         x0, y0, x1, y1 = rough.transform_bounds(degrees[0], degrees[1], degrees[2], degrees[3])

@@ -34,6 +34,7 @@ class Grid:
     """A 2-D mesh is treated as one cell thick. A stretched axis has `marks`, and its spacing is NaN."""
 
     stagger = 0  # see `staggered`
+    _origin: Grid | None = None  # the grid that this one was copied from, whose `native` it shares
 
     def __init__(
         self,
@@ -74,6 +75,8 @@ class Grid:
     @cached_property
     def native(self) -> object:
         """As kernels take it."""
+        if self._origin:
+            return self._origin.native
         zeros, ones = (0,) * (3 - self.dim), (1,) * (3 - self.dim)
         levels = []
         for level, (scale, spacing) in enumerate(self.by_level):
@@ -86,7 +89,7 @@ class Grid:
         """For finding samples' cells, where each is cut in two at its centre. Kernels halve `native` themselves."""
         if (grid := self._halved.get(axes)) is None:
             grid = copy(self)
-            grid.native = self.native
+            grid._origin = self
             grid.counts = tuple([it << (axes >> axis & 1) for axis, it in enumerate(self.counts)])
             grid.density = tuple([it * (1 + (axes >> axis & 1)) for axis, it in enumerate(self.density)])
             grid.finest_edges = self.finest_edges | {at: it[-1] for at, it in self.marks.items() if axes >> at & 1}
@@ -100,7 +103,7 @@ class Grid:
         if stagger == self.stagger:
             return self
         grid = copy(self)
-        grid.native, grid.stagger = self.native, stagger
+        grid._origin, grid.stagger = self, stagger
         return grid
 
     @property

@@ -15,6 +15,7 @@ import secrets
 import socket
 import ssl
 
+from livesteer.model.extras import IS_LIGHT
 from livesteer.wire.secure import Keys
 from livesteer.wire.tls import LARGE_RECORDS
 
@@ -32,7 +33,7 @@ class PinnedKeys(Keys):
         self._large_records = large_records
 
     def with_large_records(self) -> Keys:
-        return PinnedKeys(self._pin, large_records=True)
+        return PinnedKeys(self._pin, large_records=not IS_LIGHT)
 
     def client_tls(self, host: str) -> tuple[ssl.SSLContext, str]:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

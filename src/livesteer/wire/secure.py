@@ -12,7 +12,6 @@ import errno
 import hmac
 import logging
 import os
-import resource
 import socket
 import ssl
 import struct
@@ -220,7 +219,7 @@ class Listener:
             except OSError as error:
                 logger.warning("processes on this machine will use TLS to reach %s: %s", self.address, error)
         self.counters: Counter[str] = Counter()
-        descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        descriptors = os.sysconf("SC_OPEN_MAX")
         self._opening_max = min(OPENING_MAX, descriptors // 8) if descriptors > 0 else OPENING_MAX
         self._loop = asyncio.get_running_loop()
         self._opening: dict[asyncio.Task[None], None] = {}  # oldest first

@@ -101,10 +101,12 @@ class _ValueFiles:
         data, at = bulk.raw(cells), start * self._cell_bytes
         while data:
             number, offset = divmod(at, self._file_bytes)
-            fd = os.open(self._file(number), os.O_WRONLY | os.O_CREAT, 0o666)
+            fd = os.open(self._file(number), os.O_WRONLY | os.O_CREAT | getattr(os, "O_BINARY", 0), 0o666)
             try:
-                count = os.pwrite(fd, data[: self._file_bytes - offset], offset)
-                os.posix_fadvise(fd, offset, count, os.POSIX_FADV_DONTNEED)  # the disk starts now, not at the sync
+                os.lseek(fd, offset, os.SEEK_SET)
+                count = os.write(fd, data[: self._file_bytes - offset])
+                if hasattr(os, "posix_fadvise"):  # The disk starts now, not at the sync.
+                    os.posix_fadvise(fd, offset, count, os.POSIX_FADV_DONTNEED)
             finally:
                 os.close(fd)
             data, at = data[count:], at + count
