@@ -75,3 +75,18 @@ ranks dial the gateway themselves.
 
 Cost: stopping one supervised role of a live run with SIGTERM takes up to 25 s. SIGINT is as quick as before. Checked on Debian's Slurm
 22.05.8, on one node. The log members' wait was not tried under Slurm.
+
+## Every role waits for the last maps
+
+A finished run's tracks and last records are in the nodes' shared memory until a gateway has fetched them, which begins up to 0.25 s after the end. Only `run`, `demo` and `tend` waited for that.
+An agent that was started by hand and then told to end removed its node's folder, and the maps with it. A test that freezes the station while the solver ends, and then signals all roles, lost the map with both SIGTERM and SIGINT.
+
+**The rule.** However a role is told to end, it first asks the gateways what only the nodes hold (`tree.Unsaved`), and serves on while there is any. It gives up once no gateway has been at work for 3 s, and after 120 s in any case.
+It tells its supervisor that it is still of use, so a role that hangs is killed as soon as before. The rule also covers `LocalCluster.close`, and a launcher that is killed.
+
+| Option | Why not |
+|---|---|
+| Each launcher waits, as three did | Roles that are started by hand have no launcher |
+| Gateways send "all is saved" down the tree | A station would have to merge three gateways' words, and keep an earlier attempt's apart. Every run would carry that state |
+
+Asking costs a connection from each agent to each gateway, so agents and stations ask only if the run has had a track, record or alarm.

@@ -83,4 +83,4 @@ The first is the old fault at its old rate. The second is too rare to tell from 
 - `test_the_map_waits_for_ranks_that_answer_between_slow_steps` assumed that a copy of 134 MB doesn't fit 0.5% of a 5 s step. On a quiet machine the ranks now choose frames, and the status charged those 0.1%. The test is about the page, so it now fixes the lane.
 - `test_it_can_be_read_when_the_run_has_ended_and_its_ranks_are_gone` failed once in 21 runs, with no final map in the store. Its harness ended the agents 0.1 s after the solver's last checkpoint, and the gateway looks for final maps every 0.25 s.
   `livesteer run`, `demo` and `tend` wait until those maps are saved, and the test now calls the same function. `LocalCluster.close` itself still doesn't wait.
-  A second model found, by reading, that roles which are started separately don't wait either, so users can meet this loss. It is open, and has no test.
+  A second model found, by reading, that roles which are started separately don't wait either, so users can meet this loss. [Every role now waits](launch-ending.md#every-role-waits-for-the-last-maps).

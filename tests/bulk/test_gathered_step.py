@@ -8,10 +8,13 @@ import os
 import signal
 import time
 from contextlib import ExitStack, closing
+from unittest.mock import create_autospec
 from urllib.parse import urlparse
 
 import pytest
 
+from livesteer.client.bulk.remote import Remote
+from livesteer.model.errors import Ended, RankDied
 from tests.support.deployment import until
 from tests.support.still_solver import shell, start_file
 
@@ -52,3 +55,17 @@ def test_the_shell_reads_a_last_kept_step_that_lacks_a_command(start_cluster, tm
     words = ("water", "level", tmp_path / "level.zarr") if verb == "gather" else ("water", "max", "level")
     plain, kept = shell(cluster, verb, *words), shell(cluster, verb, *words, "--last-kept")
     assert kept.returncode == 0, plain.stderr + kept.stderr
+
+
+@pytest.mark.parametrize(("fate", "error"), [("dead", RankDied), ("ended", Ended)])
+def test_a_gather_from_a_run_that_is_over_fails_at_its_first_try(start_cluster, monkeypatch, fate, error):
+    cluster = start_file(start_cluster, "large_field.py", budget=0.05)
+    with cluster.connect(timeout=120) as run:
+        pid = run["job"].values().value["pid"]
+        run["job"].set(drag=2).wait()
+        os.kill(pid, signal.SIGKILL if fate == "dead" else signal.SIGUSR1)
+        until(lambda: run.status().state == fate, f"the run to be known {fate}")
+        monkeypatch.setattr(Remote, "_ask_pin", tries := create_autospec(Remote._ask_pin, side_effect=Remote._ask_pin))
+        with pytest.raises(error):
+            run["water"].gather("level", timeout=10)
+        assert tries.call_count == 1

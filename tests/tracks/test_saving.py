@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import shutil
+import signal
 import subprocess
 from contextlib import suppress
 
+import psutil
 import pytest
 
 import livesteer
@@ -73,13 +75,25 @@ def test_it_outlives_the_folder_that_held_its_shares(tmp_path, way):
         assert (set(reply.value.flat), reply.steps_missed) == ({first}, 0)
 
 
-def test_it_can_be_read_when_the_run_has_ended_and_its_ranks_are_gone(tmp_path):
+@pytest.mark.parametrize("way", ["wait", "close", signal.SIGTERM, signal.SIGINT])
+def test_it_can_be_read_when_the_run_has_ended_and_its_ranks_are_gone(tmp_path, way):
+    """The station is frozen while the solver ends, so the map is still on the nodes when the roles are told to end."""
     with cluster_of(tmp_path) as cluster, cluster.connect(timeout=60) as run:
         run.set_budget(1.0)
         wait_until(lambda: (run.status().step or 0) > 300)
         run["water"].track("peak", "level", shape=(4, 4)).wait()
+        pids = [cluster.pid(it) for it in ("agent0", "agent1", "station0", "gateway0")]
+        if way != "wait":
+            cluster.stop("station0")
         ended = cluster.end_simulation()["steps"]
-        assert wait_until_saved(cluster.connect) == []  # `livesteer run` does this before it ends the roles.
+        if isinstance(way, int):
+            for name in ("agent0", "agent1", "station0", "gateway0"):
+                cluster._supervisor(name).end(name, way)
+        cluster.signal_all(signal.SIGCONT, "station")
+        if isinstance(way, int):
+            wait_until(lambda: not any(map(psutil.pid_exists, pids)))
+        if way == "wait":
+            assert wait_until_saved(cluster.connect) == []  # `livesteer run` does this, to report any loss.
     argv = [*LIVESTEER, "run", "--dir", str(cluster.folder), "--resume", "--stay", "--", "true"]
     with subprocess.Popen(argv) as roles:
         try:

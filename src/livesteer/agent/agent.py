@@ -31,6 +31,7 @@ from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.topology import leave_for_ranks
 from livesteer.model import bits
+from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
 from livesteer.model.lags import SLOW_S
 from livesteer.tracks import finals, snapshot
@@ -119,6 +120,10 @@ class Agent:
         self._box.close()
         self._ranks.close()
         self.folder.leave()
+
+    @property
+    def catalogue(self) -> Catalogue:
+        return self._ranks.catalogue()
 
     def _follow_move(self) -> None:
         """The agent of a node that has been replaced stays, to tell its ranks that their attempt is over."""

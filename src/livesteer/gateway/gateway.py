@@ -105,6 +105,7 @@ class Gateway:
         self.tracks = Tracks(self.index, self.run_state, self.queries, self.tallies, self._track_store)
         self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self._track_store)
         self.services[tree.Who] = self.presence.serve
+        self.services[tree.Unsaved] = self._tell_unsaved
         self.services[tree.Trade] = self.past.copies.serve
         self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self._collect_last)
         mover = Mover(cluster, log, self.children, self.index, (self.blobs, self.past.copies))
@@ -184,12 +185,20 @@ class Gateway:
     def in_use(self) -> bool:
         """Whether the simulation may still need it, which ranks that can't be heard also do, in order to close."""
         closed = self.log.sealed and self.log.saved >= self.log.head
-        if self.run_state.vitals.ended and not all(self.unsaved().values()):
-            return True
         return self.children.ranks_at_work() or bool(self.run_state.published and not (closed or self.run_state.dead))
 
     def unsaved(self) -> dict[str, str]:
         return self._track_copies.unsaved() | self.past.unsaved()
+
+    async def _tell_unsaved(self, link: Link, request: tree.Unsaved) -> None:
+        """The log can know of the run's end before the nodes have been heard."""
+        run_state, unsaved = self.run_state, self.unsaved()
+        if run_state.dead:
+            unsaved = {what: why for what, why in unsaved.items() if not why}
+        elif not run_state.vitals.ended:
+            is_awaited = self.log.sealed and run_state.monitors.revision
+            unsaved = {"the tracks and records": "the nodes have not been heard"} if is_awaited else {}
+        link.send(tree.Unsaved(unsaved))
 
     def budget(self) -> float:
         if (self.log.is_unread or self.log.refusal) and self.run_state.allowance.period:

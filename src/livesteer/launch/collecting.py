@@ -1,16 +1,53 @@
-"""Waits until a gateway has stored what only the nodes hold of a run that is over, so that the roles may be stopped."""
+"""Waits until a gateway has stored what only the nodes hold of a run that is over.
+
+Every role does that before it ends, however it was told to. A launcher waits too, so that it can report any loss.
+"""
 
 from __future__ import annotations
 
+import asyncio
+import logging
 import time
 from collections.abc import Callable
+from contextlib import ExitStack, closing, suppress
 from typing import Any
 
+from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError
+from livesteer.wire import codec, tree
+from livesteer.wire.neighbour import Neighbour
 
 PATIENCE_S = 15.0  # for a role that is starting again, or for any other trouble to pass
 _POLL_S = 0.1
 _ALL = "the last of the tracks and records"
+ASK_S = 2.0  # for a gateway's answer
+_ROLES_PATIENCE_S, _SERVING_S_MAX = 3.0, 120.0
+logger = logging.getLogger(__name__)
+
+
+async def serve_until_saved(cluster: Cluster, expects_gateway: bool, ask_for_time: Callable[[], None]) -> None:
+    """Returns once the gateways lack nothing, or none has been at work on it for a few seconds."""
+
+    async def ask(gateway: Neighbour[tree.Unsaved]) -> dict[str, str] | None:
+        with suppress(OSError, SteeringError):
+            return (await asyncio.wait_for(gateway.ask(tree.Unsaved()), ASK_S)).things
+        return None
+
+    began = hopeful_at = time.monotonic()
+    with ExitStack() as stack:
+        decoder, indices = codec.decoder(tree.Unsaved), range(len(cluster.gateways))
+        gateways = [stack.enter_context(closing(Neighbour(cluster, it, decoder, ASK_S))) for it in indices]
+        while True:
+            ask_for_time()
+            asked_at = time.monotonic()
+            answers = [it for it in await asyncio.gather(*map(ask, gateways)) if it is not None]
+            if not any(answers) and (answers or not expects_gateway):
+                return
+            if not all([why for it in answers for why in it.values()]):
+                hopeful_at = asked_at
+            if asked_at > min(hopeful_at + _ROLES_PATIENCE_S, began + _SERVING_S_MAX):
+                return logger.warning("%s may not be saved: %s", _ALL, answers or "no gateway answers")
+            await asyncio.sleep(_POLL_S * (1 + len(cluster.nodes) / 100))  # A thousand agents may be asking.
 
 
 def wait_until_saved(connect: Callable[..., Any], pause: Callable[[], Any] = lambda: time.sleep(_POLL_S)) -> list[str]:

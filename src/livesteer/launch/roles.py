@@ -1,7 +1,8 @@
 """Running one steering role in this process, until SIGTERM or SIGINT.
 
 A scheduler sends SIGTERM to a job's roles and ranks at once, and the ranks need the roles in order to close. So a
-supervised role serves on after SIGTERM, while the simulation uses it.
+supervised role serves on after SIGTERM, while the simulation uses it. After either signal, every role also
+waits until the gateways have stored what a finished run has left on the nodes. A further SIGINT ends it at once.
 
 Each role's modules are imported only when it runs, so that it starts quickly and stays small.
 """
@@ -26,11 +27,12 @@ import uvloop
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.launch import process_list, system, topology
+from livesteer.launch import collecting, process_list, system, topology
 from livesteer.launch.folder import private_folder, run_folder
 from livesteer.launch.output import Outlet
 from livesteer.log.disk import try_lock
 from livesteer.log.fence import SUPERSEDED
+from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster, load_cluster, split_address
 from livesteer.model.errors import UsageError
 from livesteer.model.kinds import TRAITS
@@ -82,7 +84,16 @@ class Role(Struct, frozen=True):
         return home / (f"{self.name}-{joined}" if joined else self.name)
 
 
+Callback = Callable[[], None]
 InUse = Callable[[], Awaitable[bool]]  # whether the simulation still needs a role
+
+
+class Serving(Struct):
+    """A role that has started."""
+
+    doing: str
+    in_use: InUse
+    catalogue: Callable[[], Catalogue] | None = None  # An agent or a station has what the ranks have declared.
 
 
 def log_as(name: str, output: Outlet | None = None) -> None:
@@ -120,7 +131,7 @@ def hold_port(role: Role) -> None:
             port_secret()
 
 
-def run(role: Role, keep_beating: Callable[[], None] = lambda: None) -> None:
+def run(role: Role, keep_beating: Callback = lambda: None, ask_for_time: Callback = lambda: None) -> None:
     """Call `preload` first."""
     os.umask(0o077)
     log_as(role.name, output := Outlet(2))
@@ -129,7 +140,7 @@ def run(role: Role, keep_beating: Callable[[], None] = lambda: None) -> None:
     if role.kind != "log" and not role.crowded:
         system.use_huge_pages()
     try:
-        uvloop.run(_until_signalled(role, cluster, keep_beating))
+        uvloop.run(_until_signalled(role, cluster, keep_beating, ask_for_time))
         logger.info("ended")
     finally:
         output.flush(LAST_WORDS_S)
@@ -142,23 +153,33 @@ def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) 
         loop.default_exception_handler(context)
 
 
-async def _until_signalled(role: Role, cluster: Cluster, keep_beating: Callable[[], None]) -> None:
+async def _until_signalled(role: Role, cluster: Cluster, keep_beating: Callback, ask_for_time: Callback) -> None:
     """A signal also ends a role that is still starting, such as a gateway that waits for its log."""
     loop, asked, ordered = asyncio.get_running_loop(), asyncio.Event(), asyncio.Event()
     loop.set_exception_handler(report_loop_error)
     loop.add_signal_handler(signal.SIGTERM, asked.set if role.linger_s else ordered.set)
     loop.add_signal_handler(signal.SIGINT, ordered.set)
-    uses: list[InUse] = []
+    uses: list[Serving] = []
     following = asyncio.create_task(_follow_moves(role, cluster))
     task = asyncio.create_task(_serve(role, cluster, uses, keep_beating))
     ends = [task, following, asyncio.create_task(ordered.wait()), asyncio.create_task(_linger(role, asked, uses))]
     await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+    if uses and not (task.done() or following.done()):
+        ends.append(saving := asyncio.create_task(_save(cluster, uses[0], ask_for_time)))
+        loop.add_signal_handler(signal.SIGINT, saving.cancel)
+        await asyncio.wait([task, following, saving], return_when=asyncio.FIRST_COMPLETED)
     for end in ends:
         end.cancel()
     await asyncio.wait([task], timeout=CLOSE_S_MAX)
     for end in (following, task):
         if end.done() and not end.cancelled():
             end.result()
+
+
+async def _save(cluster: Cluster, serving: Serving, ask_for_time: Callback) -> None:
+    """Agents and stations are many, so they ask the gateways only if the run has had a track, record or alarm."""
+    if not serving.catalogue or serving.catalogue().held.orders:
+        await collecting.serve_until_saved(cluster, bool(serving.catalogue), ask_for_time)
 
 
 async def _follow_moves(role: Role, cluster: Cluster) -> None:
@@ -201,32 +222,31 @@ def _check_not_superseded(folder: Path, cluster: Cluster) -> None:
         raise UsageError(f"{SUPERSEDED}, so it ends; start gateways from the folder that `init` was last given")
 
 
-async def _linger(role: Role, asked: asyncio.Event, uses: list[InUse]) -> None:
+async def _linger(role: Role, asked: asyncio.Event, uses: list[Serving]) -> None:
     now = asyncio.get_running_loop().time
     heard_at = now() + HEARING_S * role.restarted
     if not role.asked_to_end:
         await asked.wait()
     with suppress(TimeoutError):
         async with asyncio.timeout(role.linger_s):
-            while now() < heard_at and not (uses and await uses[0]()):
+            while now() < heard_at and not (uses and await uses[0].in_use()):
                 heard_at = heard_at if uses else now() + HEARING_S
                 await asyncio.sleep(0.1)
-            if not (uses and await uses[0]()):
+            if not (uses and await uses[0].in_use()):
                 return
-            logger.info("serving until the simulation ends, for %g s at most; SIGINT ends this at once", role.linger_s)
-            while await uses[0]():
+            logger.info("serving until the simulation ends, for %g s at most; SIGINT ends this wait", role.linger_s)
+            while await uses[0].in_use():
                 await asyncio.sleep(0.1)
             await asyncio.sleep(LAST_WORDS_S)
 
 
-async def _serve(role: Role, cluster: Cluster, uses: list[InUse], keep_beating: Callable[[], None]) -> None:
+async def _serve(role: Role, cluster: Cluster, uses: list[Serving], keep_beating: Callback) -> None:
     opener = {"agent": _open_agent, "station": _open_station, "gateway": _open_gateway, "log": _open_log}[role.kind]
     async with AsyncExitStack() as stack:
-        doing, in_use = await opener(role, cluster, stack)
-        uses.append(in_use)
+        uses.append(await opener(role, cluster, stack))
         if role.kind != "log":
             keep_beating()
-        logger.info("run %s: %s", cluster.run_id, doing)
+        logger.info("run %s: %s", cluster.run_id, uses[0].doing)
         while True:
             await asyncio.sleep(TRIM_S)
             system.return_free_memory()
@@ -265,7 +285,7 @@ def _bound(role: Role, advertised: str) -> str:
     return f"{role.listen}:{split_address(advertised)[1]}" if role.listen else advertised
 
 
-async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tuple[str, InUse]:
+async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> Serving:
     from livesteer.agent import Agent
     from livesteer.agent.processes import count_running
     from livesteer.frames import control
@@ -280,17 +300,19 @@ async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tu
     if agent.node == cluster.nodes[0] and (cluster.layout.spares or cluster.layout.version):
         ballots = partial(agent.frames.least, control.BALLOTS)
         stack.callback(asyncio.create_task(keep_pulse(Path(role.folder), cluster, agent.node, ballots)).cancel)
-    return f"serving node {role.node}", _asking(lambda: count_running(agent.frames.readers) > 0)
+    in_use = _asking(lambda: count_running(agent.frames.readers) > 0)
+    return Serving(f"serving node {role.node}", in_use, lambda: agent.catalogue)
 
 
-async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tuple[str, InUse]:
+async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> Serving:
     from livesteer.station import Station
 
     await _start(station := Station(cluster, role.index, role.listen), stack)
-    return f"serving agents on {_bound(role, cluster.all_stations[role.index])}", _asking(station.in_use)
+    doing = f"serving agents on {_bound(role, cluster.all_stations[role.index])}"
+    return Serving(doing, _asking(station.in_use), lambda: station.catalogue)
 
 
-async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tuple[str, InUse]:
+async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> Serving:
     from livesteer.front.revocations import Revocations
     from livesteer.front.server import Front
     from livesteer.gateway import Gateway
@@ -318,16 +340,17 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     gateway.spawn(tell_former_gateways(Path(role.folder), cluster))
     await revocations.keep_up(role.index, gateway.spawn)
     await _start(front, stack)
-    return f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}", _asking(gateway.in_use)
+    doing = f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}"
+    return Serving(doing, _asking(gateway.in_use))
 
 
-async def _open_log(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tuple[str, InUse]:
+async def _open_log(role: Role, cluster: Cluster, stack: AsyncExitStack) -> Serving:
     from livesteer.log.member import Member
 
     data = private_folder(role.data_folder(cluster))
     _be_alone(role, data / f"{cluster.log_id}.lock", stack)  # An earlier log's member may be frozen here.
     await _start(Member(replace(cluster), role.index, data, role.listen, Path(role.folder)), stack)
-    return f"keeping etcd running, with data in {data}", partial(_a_gateway_listens, cluster)
+    return Serving(f"keeping etcd running, with data in {data}", partial(_a_gateway_listens, cluster))
 
 
 def server_tls(role: Role) -> ssl.SSLContext | None:

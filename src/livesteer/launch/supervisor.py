@@ -29,7 +29,7 @@ import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.launch import family, process_list, roles, system
+from livesteer.launch import collecting, family, process_list, roles, system
 from livesteer.launch.watchdog import Heartbeat, Watchdog
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -273,6 +273,8 @@ class Supervisor:
         while (self._running or (self._lingering and self._due)) and time.monotonic() < deadline:
             time.sleep(0.01)
             self._reap()
+            if self._watchdog.was_asked_for_time():
+                deadline = max(deadline, time.monotonic() + collecting.ASK_S + GRACE_S)
             if self._lingering:
                 self._start_those_due()
         self._lingering = False
@@ -296,7 +298,7 @@ def _run(job: Job, heartbeat: Heartbeat) -> None:
         signal.signal(signal.SIGPIPE, signal.SIG_DFL)
         os.execvpe(job.argv[0], job.argv, job.env)
     system.name_process(job.name)
-    roles.run(job.role, heartbeat.keep_beating)
+    roles.run(job.role, heartbeat.keep_beating, heartbeat.ask_for_time)
 
 
 def describe_exit(code: int) -> str:

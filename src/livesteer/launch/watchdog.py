@@ -24,6 +24,7 @@ IDLE_LOOKS_MAX = 4
 CPU_S_MAX = 20.0
 _WORKING_CPU_S = 0.1  # A process that uses so much between two looks is at work, if only on another thread.
 _ROLES_MAX = 1 << 16
+_ASKED_FOR_TIME = -1  # All roles share this byte.
 
 
 class Heartbeat:
@@ -39,6 +40,10 @@ class Heartbeat:
         """For the role, on its event loop."""
         self._shared[self._place] = 1
         asyncio.get_running_loop().call_later(LOOK_S, self.keep_beating)
+
+    def ask_for_time(self) -> None:
+        """For a role that has been told to end, and is still of use."""
+        self._shared[_ASKED_FOR_TIME] = 1
 
     def reset(self, has_beaten: bool) -> None:
         self._shared[self._place], self._has_beaten, self._idle_looks, self._cpu_s = 0, has_beaten, 0, []
@@ -86,6 +91,11 @@ class Watchdog:
     def put_off(self, *_: object) -> None:
         """After each look, and when the supervisor is continued, since its roles may still be waiting to be."""
         self.due_at = time.monotonic() + LOOK_S
+
+    def was_asked_for_time(self) -> bool:
+        """By any role, since the last call."""
+        was_asked, self._shared[_ASKED_FOR_TIME] = self._shared[_ASKED_FOR_TIME], 0
+        return bool(was_asked)
 
     def frozen(self, pids: dict[str, int]) -> list[str]:
         """Look at the running roles, which are given by name."""

@@ -74,6 +74,10 @@ class Station:
         """Whether the simulation still needs it."""
         return self._children.ranks_at_work()
 
+    @property
+    def catalogue(self) -> Catalogue:
+        return self._children.catalogue
+
     def roster_changed(self, child: Child) -> None:
         if child.link.closed:
             self._feed.forget(child.link)

@@ -431,6 +431,12 @@ class Who(Message):
     """From another gateway. Answered by `api.Connected`, with this one's own clients, and more may follow."""
 
 
+class Unsaved(Message):
+    """From a role that has been told to end. Answered by another, with what only the nodes hold of a finished run."""
+
+    things: dict[str, str] = {}  # as in `api.Status.unsaved`
+
+
 class ForwardedWrite(Message):
     """From another gateway: a request for `CommandLog.run_forwarded_write`. It has no answer, and more may follow."""
 
@@ -489,6 +495,7 @@ Upward = (
     | Finish
     | ForwardedWrite
     | Who
+    | Unsaved
     | Bulk
     | Revoked
     | Moved

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from livesteer.client.places import Place
 from livesteer.model.entries import Blob
-from livesteer.model.errors import Overloaded, SteeringError, Unavailable
+from livesteer.model.errors import Ended, Overloaded, RankDied, SteeringError, Unavailable
 from livesteer.wire import api, blobs, bulk, secure
 
 READY_S = 2.0  # a gateway says Ready before it does anything else
@@ -124,6 +124,8 @@ class Remote:
         while True:
             try:
                 return attempt(turn, max(deadline - monotonic(), 0.05))
+            except (RankDied, Ended):
+                raise
             except (OSError, Unavailable, Overloaded) as error:
                 turn += 1
                 wait_s = getattr(error, "retry_after", _RETRY_S * (turn >= self.ways))
