@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 @click.argument("target_path", metavar="[OUT]", required=False, type=click.Path(path_type=Path))
 @click.option("--out", "-o", type=click.Path(path_type=Path), help="Where to save it. [default: FIELD.zarr]")
 @click.option("--region", help="X0,Y0,X1,Y1, a region's name, or a GeoJSON file. [default: the whole domain]")
+@click.option("--max-level", type=click.IntRange(min=0), help="The finest level, for a preview. [default: all]")
 @click.option("--overwrite", is_flag=True, help="Replace an earlier gather of the same name.")
 @click.option("--by-nodes", is_flag=True, help="Have the nodes write the Zarr store, within the run's --gather-dir.")
 @click.option("--streams", type=int, help="How many connections to read at once. [default: by the cluster's size]")

@@ -61,6 +61,8 @@ def _of_dataset(field: str, dataset: Any) -> Any:
 
 def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any]) -> dict[str, Any]:
     check_whole(gather, "a scatter")
+    if getattr(gather, "max_level", None) is not None:
+        raise BadRequest("values is a gather with max_level, which would flatten the finer levels; gather all of them")
     name, source = _chosen(field, list(gather.values)), gather.spec
     if (source.kind, source.dim) != (spec.kind, spec.dim):
         raise BadRequest(f"values is a gather of {source.name}, which is another kind of object than {spec.name}")

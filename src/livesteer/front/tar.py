@@ -9,7 +9,7 @@ import socket
 import tarfile
 import time
 from concurrent import futures
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -34,6 +34,7 @@ GATHERS_MAX, CHUNK_BYTES, HELD_BYTES_MAX, PATCH_BYTES_MAX = 2, 1 << 19, 8 << 20,
 class GatherOptions(ReadOptions):
     field: tuple[str, ...] = ()
     region: str | None = None
+    max_level: Annotated[int, msgspec.Meta(lt=1 << 62)] | None = None
 
 
 class _Direct:
@@ -69,7 +70,7 @@ class TarRoute:
             )
         except msgspec.ValidationError as error:
             raise BadRequest(
-                f"bad query string: {error} (the options are field, region, last_kept, seen and timeout)"
+                f"bad query string: {error} (the options are field, region, max_level, last_kept, seen and timeout)"
             ) from None
         if self._gathers >= GATHERS_MAX:
             raise Overloaded(f"this gateway already serves {GATHERS_MAX} gathers over HTTP", 2.0)
@@ -82,19 +83,24 @@ class TarRoute:
 
     async def _pin(self, request: web.Request, options: GatherOptions) -> Transfer:
         gathers, region = self._gateway.gathers, options.region and from_text(options.region, REGION)
-        wanted = bulk.Pin(request.match_info["object"], list(options.field), region or None, timeout_s=options.timeout)
         conversation = conversation_of(request)
-        seen = conversation.added_to(options.newest_seen)
-        wanted = msgspec.structs.replace(
-            wanted, lease_s=lease_s(options.timeout), chunk_bytes=CHUNK_BYTES, last_kept=options.last_kept, seen=seen
+        wanted = bulk.Pin(
+            request.match_info["object"],
+            list(options.field),
+            region or None,
+            conversation.added_to(options.newest_seen),
+            timeout_s=options.timeout,
+            lease_s=lease_s(options.timeout),
+            chunk_bytes=CHUNK_BYTES,
+            last_kept=options.last_kept,
+            max_level=options.max_level,
+            box_bytes_max=PATCH_BYTES_MAX,
         )
         manifest = await gathers.pin(caller_of(request), wanted)
-        largest = max([portion.chunk_cells_max for portion in manifest.portions], default=1) * manifest.cell_bytes
-        if manifest.missing or largest > PATCH_BYTES_MAX:
+        if manifest.missing:
             await gathers.keep(bulk.Keep(manifest.gather, manifest.attempt, 0, end=True))
-            if manifest.missing:
-                raise incomplete(manifest, manifest.missing)
-            raise BadRequest(f"a patch takes {largest} bytes, and HTTP carries {PATCH_BYTES_MAX}; use livesteer gather")
+            raise incomplete(manifest, manifest.missing)
+        largest = max([portion.chunk_cells_max for portion in manifest.portions], default=1) * manifest.cell_bytes
         conversation.note_step(manifest.attempt, manifest.mark.step)
         source = _Direct(gathers, {portion.node: gathers.address_of(portion.node) for portion in manifest.portions})
         streams = min(max(len(manifest.portions), 2), HELD_BYTES_MAX // max(largest, CHUNK_BYTES))
@@ -103,6 +109,7 @@ class TarRoute:
     async def _send(self, request: web.Request, transfer: Transfer) -> web.StreamResponse:
         manifest, response, count = transfer.manifest, web.StreamResponse(), 0
         response.headers.update({"Content-Type": "application/x-tar", "Livesteer-Step": str(manifest.mark.step)})
+        response.headers["Livesteer-Bytes"] = str(manifest.nbytes)
         await response.prepare(request)
         try:
             async with contextlib.aclosing(ChunkQueue(lambda: transfer, Transfer.run, transfer.stop)) as chunks:

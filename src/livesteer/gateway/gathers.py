@@ -36,7 +36,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.expressions import declared_columns, resolve
 from livesteer.model.params import check
-from livesteer.views.gather import KEEP, LATE_STEPS, PIN, Offer, PinView
+from livesteer.views.gather import KEEP, LATE_STEPS, PIN, Offer, PinView, coarse_level
 from livesteer.wire import api, bulk, secure, tree
 
 _CHUNK_BYTES_MIN = 1 << 12
@@ -109,6 +109,8 @@ class Gathers:
             raise BadRequest(f"a lease lasts from {bulk.LEASE_S_MIN:g} to {bulk.LEASE_S_MAX:g} seconds")
         if not _CHUNK_BYTES_MIN <= request.chunk_bytes <= bulk.CHUNK_BYTES:
             raise BadRequest(f"chunk_bytes must be from {_CHUNK_BYTES_MIN} to {bulk.CHUNK_BYTES}")
+        if request.box_bytes_max and request.box_bytes_max < bulk.CHUNK_BYTES:
+            raise BadRequest(f"box_bytes_max must be {bulk.CHUNK_BYTES} at least")
         if request.run_id not in ("", run_id := self._cluster.run_id):
             raise BadRequest(
                 f"the gateway serves run {run_id}, not {request.run_id[:100]}; connect again to follow that run"
@@ -151,7 +153,7 @@ class Gathers:
         fields = spec.fields | {text: resolve(spec, text).field for text in request.fields}
         spec = msgspec.structs.replace(spec, fields=fields, defined={})
         facts = request.fields, region, portions, reply.missing, shared, columns, self._cluster.run_id
-        return bulk.Manifest(gather, reply.attempt, mark, spec, *facts)
+        return bulk.Manifest(gather, reply.attempt, mark, spec, *facts, coarse_level(spec, request.max_level))
 
     async def keep(self, request: bulk.Keep) -> None:
         """A node that the tree doesn't reach has its lease renewed at its bulk port, where its chunks are read."""
@@ -209,7 +211,8 @@ class Gathers:
     async def _ask_once(
         self, caller: Caller, request: bulk.Pin, gather: str, join: int
     ) -> tuple[api.Reply, list[Offer]]:
-        args = {name: getattr(request, name) for name in ("fields", "region", "lease_s", "chunk_bytes")}
+        passed_on = "fields", "region", "lease_s", "chunk_bytes", "max_level", "box_bytes_max"
+        args = {name: getattr(request, name) for name in passed_on}
         args |= {"gather": gather, "join": join, "every_step": self._keeps_every_step}
         query = api.Query(0, request.object, "gather", args, request.timeout_s)
         query.seen, query.last_kept, query.key = request.seen, request.last_kept, request.key

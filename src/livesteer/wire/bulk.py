@@ -54,6 +54,8 @@ class Pin(Message, frozen=True):
     key: str = ""
     run_id: str = ""  # if no other run will do
     store: str = ""  # the path, if nodes are to write one, so that it can be refused before anything is pinned
+    max_level: int | None = None  # Finer patches are left out of a nested mesh, and otherwise sampled at this level.
+    box_bytes_max: int = 0  # If set, a patch with more bytes than this comes as several boxes.
 
 
 class StoreArray(Struct, frozen=True):
@@ -150,6 +152,7 @@ class Manifest(Message, frozen=True):
     shared: bool  # agents take CPU from the ranks, so each gives only a trickle
     columns: list[tuple[int, ...]] | None = None  # as in a portion, if there is none
     run_id: str = ""
+    max_level: int | None = None  # if the mesh may have finer levels than this, which were not gathered
 
     @property
     def dtypes(self) -> dict[str, np.dtype]:

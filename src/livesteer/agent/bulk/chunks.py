@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.agent.bulk.boxes import coarsened, split
 from livesteer.model.expressions import Source, check_unrounded, may_round, resolve, stored_inputs
 from livesteer.model.kinds import code_at
 from livesteer.model.parts import Layout, MeshPart
@@ -25,7 +26,9 @@ SLAB_BYTES = 512 << 10
 _RUN_BYTES_MIN = 16 << 10  # shorter runs of rows are quicker to copy together than to send one by one
 
 
-def items_in(pieces: Any, region: Any, stagger: int = 0) -> Any:
+def items_in(pieces: Any, region: Any, stagger: int = 0, max_level: int | None = None) -> Any:
+    if max_level is not None:
+        return _up_to_level(pieces, region, stagger, max_level)
     if stagger:
         return _gathered(pieces, region, stagger)
     return code_at(pieces.spec.traits.chunks).items_in(pieces, region)
@@ -107,38 +110,55 @@ class MeshChunks(NodeChunks):
     def items_in(pieces: MeshPieces, region: Any) -> np.ndarray:
         return _gathered(pieces, region)
 
-    def __init__(self, pieces: MeshPieces, fields: dict[str, Source], items: np.ndarray, bytes_max: int) -> None:
+    def __init__(
+        self,
+        pieces: MeshPieces,
+        fields: dict[str, Source],
+        items: np.ndarray,
+        bytes_max: int,
+        max_level: int | None = None,
+        box_bytes_max: int = 0,
+    ) -> None:
+        """The last two are as in a Pin."""
         spec, inputs = pieces.spec, stored_inputs(pieces.spec, fields.values())
         (part, patch), groups = items.T, []
-        stagger = stagger_of(spec, inputs[0])
         if len(patch):
             for name in inputs:
                 pieces.check(name)
-            more = extras(stagger, spec.dim)
-            columns = np.concatenate([np.column_stack([it.hi - it.lo + more, it.row]) for it in pieces.layouts])
-            starts = np.cumsum([0, *(len(it.row) for it in pieces.layouts)])
-            *sizes, row = columns[starts[part] + patch].T
-            order = np.lexsort([row, *sizes, part])
-            kinds = np.stack([*sizes, part]).take(order, 1)
-            edges = [0, *(np.flatnonzero((kinds[:, 1:] != kinds[:, :-1]).any(0)) + 1).tolist(), len(patch)]
-            groups = [(end - first, tuple(kinds[-2::-1, first].tolist())) for first, end in pairwise(edges)]
-            self._part, self._patch = kinds[-1], patch[order]
+            more = np.asarray(extras(stagger_of(spec, inputs[0]), spec.dim))
+            at = np.cumsum([0, *(len(it.row) for it in pieces.layouts)])[part] + patch
+            columns = zip(*[(it.level, it.lo, it.hi, it.row) for it in pieces.layouts], strict=True)
+            level, lo, hi, row = [np.concatenate(it)[at] for it in columns]
+            boxes = coarsened(pieces.grid, level, lo, hi, max_level)
+            if box_bytes_max:
+                dtypes = bulk.cell_dtypes({name: resolve(spec, it).field for name, it in fields.items()})
+                boxes = split(boxes, more, box_bytes_max // sum([it.itemsize for it in dtypes.values()]))
+            sizes = boxes.hi - boxes.lo
+            is_whole = (sizes == (hi - lo)[boxes.patch]).all(1) & (boxes.level == level[boxes.patch])
+            # A chunk's boxes are all read from one rank's patches by the same slices.
+            kinds = np.vstack([(sizes + more).T, boxes.first.T, boxes.stride.T, is_whole, part[boxes.patch]])
+            order = np.lexsort([row[boxes.patch], *kinds[kinds.min(1) < kinds.max(1)]])
+            kinds = kinds.take(order, 1)
+            edges = [0, *(np.flatnonzero((kinds[:, 1:] != kinds[:, :-1]).any(0)) + 1).tolist(), len(order)]
+            groups = [(end - first, tuple(kinds[spec.dim - 1 :: -1, first].tolist())) for first, end in pairwise(edges)]
+            self._boxes, self._more, (self._is_whole, self._part) = boxes.take(order), more, kinds[-2:].copy()
+            self._patch = patch[self._boxes.patch]
             self._parts = [
                 MeshPart(part.rank, part.layout, {name: part.fields[name] for name in inputs}) for part in pieces.parts
             ]
         super().__init__(spec, fields, groups, bytes_max)
 
     def _describe(self, table: np.ndarray, items: slice) -> None:
-        part, patches = self._parts[self._part[items.start]], self._patch[items]
-        table["level"], table["rank"] = part.layout.level[patches], part.rank
-        table["lo"], table["hi"] = part.layout.lo[patches], part.layout.hi[patches]
+        boxes = self._boxes
+        table["level"], table["rank"] = boxes.level[items], self._parts[self._part[items.start]].rank
+        table["lo"], table["hi"] = boxes.lo[items], boxes.hi[items]
 
     def _runs(self, field: str, items: slice) -> list[memoryview]:
         part = self._parts[self._part[items.start]]
         storage = part.fields.get(source) if isinstance(source := self._sources[field], str) else None
         if (
             not isinstance(storage, np.ndarray)
-            or not storage.flags.c_contiguous
+            or not (storage.flags.c_contiguous and self._is_whole[items.start])
             or any(self.spec.ghosts_of(str(source)))
         ):
             return []
@@ -152,12 +172,24 @@ class MeshChunks(NodeChunks):
 
     def _copies(self, field: str, items: slice) -> Iterable[np.ndarray]:
         part, patches = self._parts[self._part[items.start]], self._patch[items]
-        stack = Stack(self.spec, part, patches, None)
-        if len(patches) > 1 or 8 * math.prod(stack.shape) <= SLAB_BYTES:
-            return [stack[self._sources[field]]]
-        inputs = {name: interior(self.spec, part.layout, it, patches[0], name) for name, it in part.fields.items()}
+        _, _, lo, hi, first, stride = [it[items.start] for it in self._boxes]
+        is_small = len(patches) > 1 or 8 * (hi - lo).prod() <= SLAB_BYTES
+        if is_small and self._is_whole[items.start]:
+            return [Stack(self.spec, part, patches, None)[self._sources[field]]]
+        box = tuple(map(slice, first, first + (hi - lo + self._more) * stride, stride))[::-1]
+        if is_small:
+            return [read_field(self.spec, self._sources[field], partial(_boxes_of, self.spec, part, patches, box))]
+        inputs = {name: interior(self.spec, part.layout, it, patches[0], name)[box] for name, it in part.fields.items()}
         slabs = _cuts(next(iter(inputs.values())).shape, SLAB_BYTES // 8)
         return (read_field(self.spec, self._sources[field], partial(_cut, inputs, slab)) for slab in slabs)
+
+
+def _boxes_of(spec: ObjectSpec, part: MeshPart, patches: np.ndarray, box: tuple[slice, ...], name: str) -> np.ndarray:
+    """The same box of some patches. No other cell is read."""
+    if isinstance(storage := part.fields[name], np.ndarray):
+        without_ghosts = storage[:, *[slice(it, None) for it in spec.ghosts_of(name)[::-1]]]
+        return without_ghosts[part.layout.row[patches], *box]
+    return np.stack([interior(spec, part.layout, storage, it, name)[box] for it in patches])
 
 
 def _cut(arrays: dict[str, np.ndarray], slab: tuple[Any, ...], name: str) -> np.ndarray:
@@ -190,6 +222,22 @@ def _gathered(pieces: MeshPieces, region: Any, stagger: int = 0) -> np.ndarray:
             for at, (number, patches) in enumerate(origins):
                 found.append(np.column_stack([np.full((part == at).sum(), number), patches[patch[part == at]]]))
     return np.unique(np.concatenate(found), axis=0)
+
+
+def _up_to_level(pieces: MeshPieces, region: Any, stagger: int, max_level: int) -> np.ndarray:
+    """What a gather would take of a mesh with no finer level. A nested one has coarse cells under its finer patches."""
+    parts, origins = [], []
+    for number, (rank, layout) in enumerate(zip(pieces.owners, pieces.layouts, strict=True)):
+        boxes = coarsened(pieces.grid, layout.level, layout.lo, layout.hi, max_level)
+        if pieces.spec.nested:
+            boxes = boxes.take(layout.level[boxes.patch] <= max_level)
+        if count := len(boxes.patch):
+            parts.append(MeshPart(rank, Layout(boxes.level, boxes.lo, boxes.hi, np.arange(count)), {}))
+            origins.append(np.column_stack([np.full(count, number), boxes.patch]))
+    if not parts:
+        return np.empty((0, 2), np.int64)
+    part, patch = _gathered(MeshPieces(pieces.spec, parts, pieces.step, pieces.time, None), region, stagger).T
+    return np.concatenate(origins)[np.cumsum([0, *map(len, origins)])[part] + patch]
 
 
 class PointsChunks(NodeChunks):

@@ -115,7 +115,7 @@ class Holds:
         self.by_gather[args["gather"]] = hold
         self._keep_ticking()
         hold.pin()
-        wanted = args["region"], args.get("stagger", 0)
+        wanted = args["region"], args.get("stagger", 0), args.get("boxes", {}).get("max_level")
         if not isinstance(args["region"], dict):
             return self._offer(hold, in_use, lambda: items_in(frame.pieces(hold.key), *wanted), ask, args)
         with self._reading(hold, args["gather"]):
@@ -150,7 +150,7 @@ class Holds:
             pieces = frame.pieces(hold.key)
             kind = code_at(pieces.spec.traits.chunks)
             fields = dict(zip(args["fields"], args["sources"], strict=True))
-            hold.chunks = kind(pieces, fields, items(), args["chunk_bytes"])
+            hold.chunks = kind(pieces, fields, items(), args["chunk_bytes"], **args.get("boxes", {}))
         if in_use and (lacking := self._replace_buffers(hold)):
             self._end(args["gather"])
             return [Offer(None, lacking_bytes=lacking)], frame.ranks

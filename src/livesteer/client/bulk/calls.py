@@ -107,6 +107,7 @@ class _Gather:
         field: Names,
         *,
         region: Any = None,
+        max_level: int | None = None,
         timeout: float | None = None,
         allow_partial: bool = False,
         last_kept: bool = False,
@@ -121,6 +122,8 @@ class _Gather:
             raise BadRequest("field must be a name or a list of names, and chunk_bytes a whole number")
         if streams is not None and not (isinstance(streams, int) and 1 <= streams <= STREAMS_MAX):
             raise BadRequest(f"streams must be a whole number from 1 to {STREAMS_MAX}, not {streams!r}")
+        if max_level is not None and not (isinstance(max_level, int | np.integer) and 0 <= max_level < 1 << 62):
+            raise BadRequest(f"max_level must be a whole number, 0 or more, not {max_level!r}")
         self.allow_partial = allow_partial
         self.store = ""  # the path, if nodes are to write one
         self.transfer: Transfer | None = None
@@ -136,6 +139,7 @@ class _Gather:
             last_kept=bool(last_kept),
             key=query_key(target.spec),
             run_id=session.run_id,
+            max_level=None if max_level is None else int(max_level),
         )
 
     async def start(self, work: Callable[[], Any]) -> Any:

@@ -43,6 +43,8 @@ def describe(manifest: bulk.Manifest) -> dict[str, Any]:
         "patches": manifest.items,
         "cells": manifest.cells,
     }
+    if manifest.max_level is not None:
+        facts["max_level"] = manifest.max_level
     if (stagger := stagger_of(spec, manifest.fields[0])) or spec.coordset:
         facts["object"] |= {"coordset": spec.coordset, "centres": spec.centres}
         facts |= {"format": FORMATS[2], "staggered": [axis for at, axis in enumerate("xyz") if stagger >> at & 1]}
@@ -75,7 +77,7 @@ class Gathered(Fields):
         super().__init__(spec, table, values, units_in(facts), facts["region"], facts["step"], facts["time"], missing)
         self.stagger = sum([1 << "xyz".index(axis) for axis in facts.get("staggered", ())])
         self.run_id, self.attempt, self.index = facts.get("run_id", ""), facts["attempt"], facts["index"]
-        self.complete = not missing
+        self.complete, self.max_level = not missing, facts.get("max_level")
 
     def __len__(self) -> int:
         return len(self.patches)
