@@ -28,7 +28,8 @@ PUBLIC = {
     "In a client": {
         "livesteer:connect": "",
         "livesteer.client.blocking:Run": "objects status set_budget query_all command_all schedule schedules cancel "
-        "history outcome record series recorded alarm alarms tracked orders forget pause advance proceed",
+        "history outcome record series recorded alarm alarms tracked orders forget pause advance proceed "
+        "save checkpoints",
         "livesteer.client.blocking:Object": "query subscribe command define track tracked follow tiles gather stream",
         "livesteer.client.blocking:Ticket": "index wait settle withdraw",
         "livesteer.client.reply:Reply": "mask to_xarray save contours",
@@ -42,7 +43,7 @@ PUBLIC = {
     "In a solver": {
         "livesteer:attach": "",
         "livesteer:Steering": "mesh unstructured points parameters delete react agree looking apply "
-        "publish checkpoint close log_format empty share writing release",
+        "publish checkpoint saved close log_format empty share writing release",
         "livesteer:Mesh": "set_layout set_bounds edit editing command view",
         "livesteer:Unstructured": "set_topology",
         "livesteer:Points": "set_rows",

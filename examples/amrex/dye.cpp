@@ -19,6 +19,7 @@ public:
         ParmParse inputs;
         inputs.query("max_step", max_step), inputs.query("plot_int", plot_int), inputs.query("regrid_int", regrid_int);
         inputs.query("pause_ms", pause_ms), inputs.query("cfl", cfl), inputs.query("threshold", threshold);
+        if (const char* of_branch = std::getenv("LIVESTEER_CHECKPOINT")) restart = of_branch;
         inputs.query("amr.restart", restart);
         restart.empty() ? InitFromScratch(0) : read_checkpoint();
 
@@ -150,8 +151,9 @@ private:
         for (int level = 0; level <= finest_level; level++) VisMF::Write(dye[level], MultiFabFileFullPrefix(level, folder, "Level_", "dye"));
         steering.save(folder);
         ParallelDescriptor::Barrier();
-        if (!ParallelDescriptor::IOProcessor()) return;
-        std::ofstream(folder + "/Header") << std::setprecision(17) << finest_level << ' ' << step << ' ' << time << ' ' << dt << '\n';
+        if (ParallelDescriptor::IOProcessor())
+            std::ofstream(folder + "/Header") << std::setprecision(17) << finest_level << ' ' << step << ' ' << time << ' ' << dt << '\n';
+        steering.saved(folder);
     }
 
     void read_checkpoint() {

@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import astuple
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import msgspec
 import numpy as np
@@ -34,6 +34,7 @@ from saltmarsh.regrid import Counts
 FORMAT = 2  # Format 1 lacks the manifest's `holds` and the patches' `built`.
 MANIFEST = "checkpoint.json"
 _PREFIX = "saltmarsh-step-"
+_ASKED_FOR = "-asked"  # The name of a subfolder that a client has asked for ends so. None of those is ever removed.
 
 
 class _Versioned(msgspec.Struct):
@@ -73,12 +74,17 @@ def _sync_folder(path: Path) -> None:
         os.close(descriptor)
 
 
-def save(directory: Path, model: Model, steering: bytes | None) -> None:
-    """Write the state at this boundary. Collective."""
+def default_directory() -> str:
+    """For the checkpoints of a steered run that was given no --checkpoint-dir."""
+    return os.path.join(os.environ.get("LIVESTEER_DIR", ""), "saltmarsh-checkpoints")
+
+
+def save(directory: Path, model: Model, steering: bytes | None, is_asked_for: bool = False) -> Path:
+    """Write the state at this boundary, and return its subfolder. Collective."""
     comm, patches = model.comm, model.patches
-    name = comm.broadcast(f"{_PREFIX}{model.step}-{secrets.token_hex(4)}".encode()).decode()
+    name = comm.broadcast(f"{_PREFIX}{model.step}-{secrets.token_hex(4)}{_ASKED_FOR * is_asked_for}".encode()).decode()
     folder = directory / name
-    folder.mkdir(exist_ok=True)
+    folder.mkdir(parents=True, exist_ok=True)
     with _synced(folder / f"{comm.rank}.npz") as file:
         np.savez(file, patches=patches.table, gauges=model.gauges.table)
     with _synced(folder / f"{comm.rank}.values") as file:
@@ -97,7 +103,7 @@ def save(directory: Path, model: Model, steering: bytes | None) -> None:
     for array in (stretches, leaves_per_root, counts):
         comm.sum(array)  # also proves that every rank has synced its files
     if comm.rank:
-        return
+        return folder
 
     with _synced(folder / "roots.npy") as file:
         np.save(file, leaves_per_root)
@@ -124,8 +130,9 @@ def save(directory: Path, model: Model, steering: bytes | None) -> None:
     draft.replace(directory / MANIFEST)
     _sync_folder(directory)
     for old in directory.glob(f"{_PREFIX}*"):
-        if old != folder and old.name not in manifest.earlier:
+        if old != folder and old.name not in manifest.earlier and not old.name.endswith(_ASKED_FOR):
             shutil.rmtree(old)
+    return folder
 
 
 def _earlier(directory: Path, model: Model) -> list[str]:
@@ -162,8 +169,8 @@ class Checkpoint(Origin):
             if (saved := self.manifest.problem.get(name)) != value:
                 raise SaltmarshError(f"the checkpoint was made with {flag(name)} {saved}, not {value}; use the same")
         self._grid = Grid.holding(options.patches, options.patch_size)
-        self._folder = directory / self.manifest.folder
-        if directory.name == self.manifest.folder:
+        self._folder = directory if (directory / "roots.npy").exists() else directory / self.manifest.folder
+        if self._folder == directory != _of_branch():
             raise SaltmarshError(
                 f"{directory} is one of a folder's checkpoints. Give it to `livesteer branch`, or to go back to it, "
                 f"copy its {MANIFEST} into {directory.parent} and resume from there"
@@ -207,17 +214,38 @@ class Checkpoint(Origin):
             model.mesh.counts = Counts(*saved.counts)
 
 
+def _of_branch() -> Path | None:
+    return Path(given) if (given := os.environ.get("LIVESTEER_CHECKPOINT")) else None
+
+
+def defaults(resume: bool, directory: str | None) -> dict[str, Any]:
+    """For the options that are not given. With these, a plain `saltmarsh --resume` serves any branch."""
+    found: dict[str, Any] = {}
+    if resume and not directory and os.environ.get("LIVESTEER_DIR"):
+        found = {"checkpoint_dir": default_directory(), "steps": 0}
+    if copy := _of_branch():
+        with suppress(msgspec.DecodeError):  # `Checkpoint` explains that.
+            found |= {"steps": 0, **msgspec.json.decode((copy / MANIFEST).read_bytes(), type=Manifest).problem}
+    return found
+
+
 def find(options: Options) -> Checkpoint | None:
-    """The checkpoint to start from. A run that died before its first one resumes from step 0."""
+    """The checkpoint to start from. A run that died before its first one resumes from step 0.
+
+    A branch starts from its copy of its parent's, until it has written one in its own folder.
+    """
+    copy = _of_branch() if options.steering and not options.replay else None
     if not options.checkpoint_dir:
-        return None
+        return Checkpoint(copy, options) if copy else None
     directory = Path(options.checkpoint_dir)
     is_first_of_several = os.environ.get("LIVESTEER_RESTART") == "0"  # One command line serves every start.
-    if options.resume and not directory.is_dir() and not is_first_of_several:
+    if options.resume and not (directory.is_dir() or is_first_of_several or directory == Path(default_directory())):
         raise SaltmarshError(f"there is no folder {directory} to resume from; check --checkpoint-dir")
     directory.mkdir(parents=True, exist_ok=True)
     if not (directory / MANIFEST).exists():
-        return None
+        return Checkpoint(copy, options) if copy else None
+    if copy and not directory.resolve().is_relative_to(Path(default_directory()).parent.resolve()):
+        raise SaltmarshError(f"{directory} holds checkpoints that may be the parent's; leave out --checkpoint-dir")
     if not options.resume:
         raise SaltmarshError(f"{directory} holds a checkpoint: add --resume to carry on, or choose another folder")
     return Checkpoint(directory, options)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 import click
+from click.core import ParameterSource
 
 from saltmarsh.errors import SaltmarshError
 from saltmarsh.loading import collector_off
@@ -85,9 +86,12 @@ def main(**settings: Any) -> None:
     SIGINT or SIGTERM ends the run cleanly, at a step that all ranks agree on.
     """
     with collector_off():
+        from saltmarsh.checkpoint import defaults
         from saltmarsh.launcher import launch, mpi_world, run, under_mpiexec
     try:
-        options = Options(**settings)
+        source = click.get_current_context().get_parameter_source
+        given = {name: it for name, it in settings.items() if source(name) is not ParameterSource.DEFAULT}
+        options = Options(**settings | defaults(settings["resume"], settings["checkpoint_dir"]) | given)
         summary = run(options) if under_mpiexec() else launch(options)
     except (SaltmarshError, OSError) as error:
         raise click.ClickException(str(error)) from None

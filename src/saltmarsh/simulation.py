@@ -172,7 +172,9 @@ class Simulation:
             self._next_turn, model.dt = Turn(int(model.dt)), model.least(model.stable_dt())
         if self._hook and self._hook(Boundary(model, self._turn)):
             self._hook_is_done = True
-        if model.step and model.step % options.checkpoint_every == 0:
+        if self._active and self._active.wants_checkpoint:
+            self._save(is_asked_for=True)
+        elif model.step and model.step % options.checkpoint_every == 0:
             self._save()
         return not last
 
@@ -186,9 +188,14 @@ class Simulation:
         turn = self.model.timetable.turn_at(time.time())
         return None if turn is self._turn else turn
 
-    def _save(self) -> None:
-        if directory := self._options.checkpoint_dir:
-            checkpoint.save(Path(directory), self.model, self._steered.checkpoint() if self._steered else None)
+    def _save(self, is_asked_for: bool = False) -> None:
+        steered = self._steered
+        if directory := self._options.checkpoint_dir or (is_asked_for and checkpoint.default_directory()):
+            folder = checkpoint.save(
+                Path(directory), self.model, steered.checkpoint() if steered else None, is_asked_for
+            )
+            if steered:
+                steered.saved(folder)
 
     def _switch(self, turn: Turn) -> None:
         """Turn steering on or off. Off means ordinary memory too, as in a bare run."""

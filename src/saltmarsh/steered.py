@@ -109,6 +109,8 @@ class Steered:
         self._bounded = options.bounds and not options.one_field
         self._turns: livesteer.Parameters | None = None
         self.checkpoint = partial(self._steering.checkpoint, together=True)
+        self.saved = self._steering.saved
+        self.wants_checkpoint = False  # True if a client has asked for one at this step.
         self._shown_patches = self._shown_gauges = 0  # the revisions that Livesteer has been given
         self._is_changed = False  # True if a command has changed the water since it was last measured.
         self._is_commanded = False  # True while any edit of a field is a built-in command's.
@@ -272,6 +274,7 @@ class Steered:
         self._is_commanded = True
         dt, effects = self._steering.end_step(model.step, model.time, measure, last=last)
         self._is_commanded = False
+        self.wants_checkpoint = "checkpoint" in effects
         if effects:
             self._read_back()
         return dt, "last" in effects

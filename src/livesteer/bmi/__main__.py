@@ -16,12 +16,15 @@ from typing import Any
 
 import click
 
+from livesteer.bmi import checkpoints
 from livesteer.bmi.calls import optional
 from livesteer.bmi.clock import Clock
 from livesteer.bmi.variables import ModelRefused, Scalars, declare, unit_from
 from livesteer.model.cluster import load_cluster
+from livesteer.model.entries import CHECKPOINT
 from livesteer.model.errors import UsageError
 from livesteer.rank.attaching import attach
+from livesteer.rank.steering import Steering
 
 
 def _updates_of_run(given: int | None, attempt: int) -> int:
@@ -38,13 +41,20 @@ def _updates_of_run(given: int | None, attempt: int) -> int:
     return kept or given or 1
 
 
-def steer(model: Any, until: float | None, updates: int | None, pace: float | None, crs: str | None) -> None:
-    """Run a model that has been initialised to its end."""
+def steer(
+    model: Any,
+    until: float | None,
+    updates: int | None,
+    pace: float | None,
+    crs: str | None,
+    resume: bytes | None = None,
+) -> None:
+    """Run a model that has been initialised, or loaded with the steering state `resume`, to its end."""
     clock = Clock(model, float(optional(model, "get_end_time", math.inf)) if until is None else until)
     if clock.is_over:
         raise UsageError(f"the model starts at {clock.now} and ends at {clock.end}; give a later --until")
     say = partial(click.echo, err=True)
-    with attach() as steering:
+    with attach(resume=resume) as steering:
         updates = _updates_of_run(updates, steering.attempt)
         stops = steering.parameters("job").request(lambda target: None, name="stop", effects=("stop",))
         scalars: list[Scalars] = []
@@ -64,7 +74,8 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
                 it.report()
             return 0.0
 
-        for step in itertools.count(1):
+        first = max(steering.step, 0) + 1
+        for step in itertools.count(first):
             began = time.monotonic()
             for _ in range(updates):
                 clock.advance()
@@ -72,15 +83,24 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
                     break
             if pace:
                 time.sleep(max(began + pace - time.monotonic(), 0.0))
-            if step == 1:  # Some models give their variables their sizes only now.
+            if step == first:  # Some models give their variables their sizes only now.
                 scalars = declare(steering, model, say, crs=crs, time_unit=unit_from(model, "get_time_units"))
             is_last = clock.is_over or bool(stops)
             with suppress(ModelRefused):  # That command has failed, and the run goes on.
-                steering.end_step(step, clock.now, finish, last=is_last)
+                if CHECKPOINT in steering.end_step(step, clock.now, finish, last=is_last)[1]:
+                    _save(steering, model, updates)
             if clock.is_over and not math.isclose(clock.now, clock.end):
                 say(f"the model has stopped at {clock.now:.15g}, since it can't be updated to {clock.end:.15g}")
             if is_last:
                 return
+
+
+def _save(steering: Steering, model: Any, updates: int) -> None:
+    saved = checkpoints.Saved(model, steering.checkpoint(), updates)
+    try:
+        steering.saved(checkpoints.write(saved, steering.step))
+    except Exception as error:  # The run goes on, and a branch of it starts from the beginning.
+        click.echo(f"the model can't be saved at step {steering.step}: {error!r}", err=True)
 
 
 @click.command()
@@ -97,7 +117,11 @@ def main(model: str, config: str, **options: Any) -> None:
         initialize, finalize = made.initialize, made.finalize
     except (ImportError, AttributeError, TypeError, ValueError) as error:
         raise click.ClickException(f"cannot make a BMI model of {model!r}: {error}; name it as MODULE:CLASS") from error
-    initialize(config)
+    if saved := checkpoints.of_branch():
+        made, finalize = saved.model, saved.model.finalize
+        options |= {"updates": saved.updates, "resume": saved.steering}
+    else:
+        initialize(config)
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so that the model closes its files
     try:
         steer(made, **options)

@@ -1,4 +1,4 @@
-"""Forcing and pausing, from a shell."""
+"""Forcing, pausing and saving, from a shell."""
 
 from __future__ import annotations
 
@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from livesteer.cli.client_commands import Send, sending
+from livesteer.cli.client_options import connected
 from livesteer.model.entries import PAUSE_S_DEFAULT
 
 if TYPE_CHECKING:
@@ -60,4 +61,24 @@ def proceed(run: Run) -> Send:
     return run.proceed
 
 
-COMMANDS = [follow_series, pause, advance, proceed]
+@click.command()
+@sending
+def save(run: Run) -> Send:
+    """Ask the solver for a checkpoint, from which a branch can start."""
+    return run.save
+
+
+@click.command()
+@connected
+def checkpoints(run: Run, as_json: bool) -> None:
+    """List the solver's checkpoints."""
+    from livesteer.cli import client_output as output
+
+    found = run.checkpoints()
+    if as_json:
+        return output.print_json({"type": "CheckpointList", "checkpoints": found})
+    rows = [(str(it.step), "" if it.time is None else f"{it.time:g}", it.path) for it in found]
+    output.table(rows, ("step", "time", "path"))
+
+
+COMMANDS = [follow_series, pause, advance, proceed, save, checkpoints]

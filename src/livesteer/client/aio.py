@@ -38,7 +38,9 @@ from livesteer.model.entries import (
     PAUSE_S_DEFAULT,
     PROCEED,
     RECORD,
+    SAVE,
     SCHEDULE,
+    Checkpoint,
     Outcome,
 )
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
@@ -293,6 +295,14 @@ class Run:
     def proceed(self, timeout: float | None = None, **options: Unpack[CommandOptions]) -> asyncio.Future[Ticket]:
         """Let a paused run go on."""
         return self._send(api.Call("", PROCEED, {}), {}, timeout, options)
+
+    def save(self, timeout: float | None = None, **options: Unpack[CommandOptions]) -> asyncio.Future[Ticket]:
+        """Ask the solver for a checkpoint. The ticket's `wait` returns once that is listed."""
+        return self._send(api.Call("", SAVE, {}), {}, timeout, options)
+
+    async def checkpoints(self, timeout: float | None = None) -> list[Checkpoint]:
+        """Those that the solver has saved, in the order of their steps. Each has a `step`, a `time` and a `path`."""
+        return (await self._ask(api.ListCheckpoints(0), timeout)).checkpoints
 
     async def schedules(self, timeout: float | None = None) -> list[api.Record]:
         """The schedules whose actions are still to run, in the order of the log."""

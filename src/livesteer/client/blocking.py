@@ -454,6 +454,8 @@ class Run:
     pause = _sending(aio.Run.pause)
     advance = _sending(aio.Run.advance)
     proceed = _sending(aio.Run.proceed)
+    save = _sending(aio.Run.save)
+    checkpoints = _reading(aio.Run.checkpoints)
     active = _reading(aio.Run.active)
     schedules = _reading(aio.Run.schedules)
     orders = _reading(aio.Run.orders)

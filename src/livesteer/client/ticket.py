@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from livesteer.client.pipeline import PendingCommand
 from livesteer.client.session import Session, seconds
-from livesteer.model.entries import ADVANCE, PAUSING, Outcome
+from livesteer.model.entries import ADVANCE, PAUSING, SAVE, Outcome
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.wire import api
 
@@ -80,9 +80,11 @@ class Ticket(TicketBase):
         index = self.index or await self.settle(timeout_s)
         try:
             request = api.Await(0, index, client=self.client, seq=self.seq, proof=self._order.proof)
+            request.checkpoint = self._name == SAVE
             outcome: Outcome = (await self._session.insist(request, max(deadline - clock(), 1e-3))).outcome
         except SteeringError as error:
-            reason = f"it is logged as {index}, but is not known to be applied yet: {error}"
+            awaited = "to have brought a checkpoint" if self._name == SAVE else "to be applied"
+            reason = f"it is logged as {index}, but is not known {awaited} yet: {error}"
             raise self._unknown(reason, Unavailable if isinstance(error, Overloaded) else type(error)) from None
         if self._pausing and outcome.status == "applied":
             with suppress(SteeringError):  # The outcome is known, whatever happens here.

@@ -95,6 +95,9 @@ class Bridge:
         c_void_p.from_address(data).value = ctypes.cast(self._checkpoint, c_void_p).value  # type: ignore[arg-type]
         c_size_t.from_address(count).value = len(self._checkpoint)
 
+    def saved(self, path: str) -> None:
+        self._run.saved(path)
+
     def progress(self, step: int, index: int) -> None:
         for address, name in ((step, "step"), (index, "index")):
             if address:

@@ -351,6 +351,8 @@ int livesteer_checkpoint(const void **bytes, size_t *count) { return checkpoint(
 
 int livesteer_checkpoint_together(const void **bytes, size_t *count) { return checkpoint(bytes, count, true); }
 
+int livesteer_saved(const char *path) { return call("saved", "(s)", path); }
+
 bool livesteer_steered(void) { return !unsteered.is_on; }
 
 int livesteer_progress(int64_t *step, int64_t *index) {

@@ -32,7 +32,7 @@ _DECODER = codec.decoder(api.Request | AskTicket)
 _NUMBERED = codec.decoder(Numbered)
 _DECODED_BYTES_MAX = 32 << 20
 _READS: frozenset[type] = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
-_READS |= {api.ReadSeries, api.ReadRecorded, api.ListAlarms, api.ListOrders, api.ListActive}
+_READS |= {api.ReadSeries, api.ReadRecorded, api.ListAlarms, api.ListOrders, api.ListActive, api.ListCheckpoints}
 _OF_COMMANDS = frozenset((api.Submit, api.Await))
 _ASKED_AGAIN_FREELY = frozenset(
     (api.Reply, api.Replies, api.Records, api.Status, api.Catalogue, api.Series, api.Recorded)

@@ -49,6 +49,7 @@ from livesteer.model.entries import (
     FOLLOW,
     FORGET,
     GROUP,
+    SAVE,
     SCHEDULE,
     SCHEDULES_MAX,
     TRACK,
@@ -174,6 +175,8 @@ def make_app() -> web.Application:
             web.post("/api/plans", _follow),
             web.delete("/api/plans/{index:[0-9]{1,18}}", _cancel),
             web.post("/api/{kind:pause|advance|proceed}", _pausing),
+            web.post("/api/save", _save),
+            web.get("/api/checkpoints", _checkpoints),
             web.get("/api/commands/{index:[0-9]{1,18}}", _outcome),
             web.post("/api/{kind:record|alarm}s", _kept_view),
             web.get("/api/records/{name:[^/]+}", _recorded),
@@ -451,6 +454,17 @@ async def _pausing(request: web.Request) -> web.StreamResponse:
     return await _submit(request, options, "", request.match_info["kind"], args)
 
 
+async def _save(request: web.Request) -> web.StreamResponse:
+    """Asks the solver for a checkpoint. With `wait`, the answer comes once that is listed."""
+    return await _submit(request, read_options(dict(request.query), CommandOptions), "", SAVE, {})
+
+
+async def _checkpoints(request: web.Request) -> web.StreamResponse:
+    """Lists the solver's checkpoints."""
+    options = read_options(dict(request.query), Options)
+    return await json_response(request, await ask(request, api.ListCheckpoints(0, options.timeout), options))
+
+
 async def _submit(
     request: web.Request,
     options: CommandOptions,
@@ -482,7 +496,8 @@ async def _submit(
     body = text.fields(ack) | again
     status = 200
     if options.wait:
-        done = await ask(request, api.Await(0, ack.index, options.timeout), options)
+        awaited = api.Await(0, ack.index, options.timeout, checkpoint=(target, name) == ("", SAVE))
+        done = await ask(request, awaited, options)
         if isinstance(done, api.Failure):
             body["outcome"] = None
             status = 202

@@ -24,6 +24,7 @@ from livesteer.model.entries import (
     ADVANCE,
     ALARM,
     CANCEL,
+    CHECKPOINT,
     DEFINE,
     ENTRY_BYTES_MAX,
     FOLLOW,
@@ -35,6 +36,7 @@ from livesteer.model.entries import (
     PAUSE,
     PROCEED,
     RECORD,
+    SAVE,
     SCHEDULE,
     SCHEDULED_BYTES_MAX,
     TRACK,
@@ -94,6 +96,9 @@ class BodyEncoder:
             raise BadRequest(f"{call.command[:100]} takes no large array")
         if call.command in _PAUSING:
             return control.pausing(self._run_state, call.command, _read(call, _PAUSING[call.command]))
+        if call.command == SAVE:
+            _read(call, api.Save)
+            return Command("", SAVE, {}, effects=(CHECKPOINT,))
         if call.command == CANCEL:
             return Command("", CANCEL, {"index": _read(call, api.Cancel).index})
         if call.command == DEFINE:

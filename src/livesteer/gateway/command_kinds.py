@@ -28,7 +28,7 @@ def guess(command: Command, specs: Mapping[str, ObjectSpec], ranks: int) -> Gues
     if command.key:
         return _for_object(specs[name_in(command.key)], command, max(ranks, 1))
     if command.name != GROUP:
-        return Guess(command.name, _LEAST_S)
+        return Guess(command.name, _LEAST_S, opaque=bool(command.effects))
     kinds, costs_s, opaque, _ = zip(*[guess(it, specs, ranks) for it in command.parts], strict=True)
     return Guess(frozenset(kinds), sum(costs_s), any(opaque))
 

@@ -379,6 +379,9 @@ class Gateway:
                 specs = await listings.known_objects(self.run_state, self.past) if needs_specs else {}
                 async with self._histories:
                     return await read_history(self.log, self.run_state, specs, request)
+            case api.ListCheckpoints():
+                await self.log.refresh()
+                return api.CheckpointList(request.id, self.log.checkpoints)
             case api.Inspect():
                 found = await self._ask_nodes() if request.nodes else None
                 connected = await self.presence.everywhere(request.timeout_s / 4) if request.connected else None

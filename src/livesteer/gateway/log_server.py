@@ -77,6 +77,7 @@ class LogServer:
             case tree.Fetch():
                 return await self._page(request)
             case tree.Finish():
+                await log.list_checkpoints(request.attempt, request.checkpoints)
                 # The agents know more than rank 0 does, such as how many pieces were touched, so they go first.
                 last = request.outcomes[-1].index if request.outcomes else 0
                 with contextlib.suppress(TimeoutError, Overloaded):

@@ -54,6 +54,12 @@ class Tickets:
             self._recorder.distrust(f"a client holds the ack of a command {index} that it lacks", remedy)
 
     async def outcome(self, caller: Caller, request: api.Await) -> Outcome:
+        outcome = await self._outcome(caller, request)
+        if request.checkpoint and outcome.status == "applied":
+            await self._recorder.until(lambda: any([it.step >= (outcome.step or 0) for it in self._log.checkpoints]))
+        return outcome
+
+    async def _outcome(self, caller: Caller, request: api.Await) -> Outcome:
         """Finding an old command takes megabytes and milliseconds. So callers take turns, one command at a time."""
         if self._log.is_recent(request.index):
             await self._check(request)

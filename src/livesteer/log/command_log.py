@@ -43,7 +43,7 @@ from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Refused, Submission, a
 from livesteer.log.state import State
 from livesteer.log.store import SLOW_SYNC_S, RefusedStore, Store, cancel
 from livesteer.model.cluster import Restore, Topology
-from livesteer.model.entries import ENTRY_BYTES_MAX, GROUP, SCHEDULE, Command, Outcome, Progress
+from livesteer.model.entries import ENTRY_BYTES_MAX, GROUP, SCHEDULE, Checkpoint, Command, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
 
 if TYPE_CHECKING:
@@ -367,6 +367,9 @@ class CommandLog(Committed):
                 raise
 
         return await self._enqueue(decide, alone=True, reserved=True)
+
+    async def list_checkpoints(self, attempt: int, checkpoints: Sequence[Checkpoint]) -> None:
+        await self._enqueue(lambda draft: draft.list_checkpoints(attempt, checkpoints), reserved=True)
 
     async def seal(self, attempt: int, step: int | None = None) -> int:
         """Refuses later commands, until another attempt begins. Returns the last index."""

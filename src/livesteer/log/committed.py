@@ -10,7 +10,7 @@ from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Damaged, tag_of
 from livesteer.log.state import State
 from livesteer.log.store import Store
 from livesteer.model.cluster import Topology
-from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Hold, Outcome, Progress
+from livesteer.model.entries import ENTRY_BYTES_MAX, Checkpoint, Entry, Hold, Outcome, Progress
 from livesteer.model.lineage import Lineage
 
 logger = logging.getLogger(__name__)
@@ -52,6 +52,11 @@ class Committed:
     @property
     def branch(self) -> str:
         return self._state.control.branch
+
+    @property
+    def checkpoints(self) -> list[Checkpoint]:
+        """In the order of their steps."""
+        return sorted(self._state.checkpoints.values(), key=lambda it: it.step)
 
     @property
     def epoch(self) -> int:

@@ -16,7 +16,19 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.model.cluster import Topology
-from livesteer.model.entries import FORMAT, LOST, Command, Entry, Hold, Outcome, Progress, chain, genesis, unknown_kind
+from livesteer.model.entries import (
+    FORMAT,
+    LOST,
+    Checkpoint,
+    Command,
+    Entry,
+    Hold,
+    Outcome,
+    Progress,
+    chain,
+    genesis,
+    unknown_kind,
+)
 from livesteer.model.errors import Unavailable
 from livesteer.model.lineage import Lineage
 
@@ -156,6 +168,7 @@ class Record(Struct, frozen=True, array_like=True):
     revisions: list[Outcome] = []  # each replaces an entry's saved outcome
     kinds: tuple[str, ...] = ()  # that a reader must know, and no earlier record has named
     gap: Gap | None = None  # Its entries come before those of the decisions.
+    checkpoints: list[Checkpoint] = []  # Each replaces any that has its path.
 
     def entries(self) -> Iterator[Entry]:
         index, hash = self.head, self.hash

@@ -18,7 +18,7 @@ from livesteer.log.conflicts import Guard, Referee
 from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Decision, Gap, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.cluster import Layout, Topology
-from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, name_of, times_differ
+from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Checkpoint, Outcome, name_of, times_differ
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 
 if TYPE_CHECKING:
@@ -115,12 +115,13 @@ class Draft:
         self._revisions: dict[int, Outcome] = {}
         self.kinds: set[str] = set()  # A reader of this record must know these kinds.
         self.gap: Gap | None = None
+        self.checkpoints: list[Checkpoint] = []
         self._seqs: dict[str, int] = {}
         self._receipts: dict[tuple[str, int], StoredAnswer] = {}
 
     @property
     def is_empty(self) -> bool:
-        has_news = self._decisions or self._outcomes or self.actions or self._revisions
+        has_news = self._decisions or self._outcomes or self.actions or self._revisions or self.checkpoints
         return not has_news and self.control == self.state.control
 
     def record(self, writer: int, even_if_empty: bool = False) -> bytes | None:
@@ -131,7 +132,8 @@ class Draft:
         hash = state.hash if self._decisions else b""
         news = self._decisions, self._outcomes, control, list(self.actions.values()), list(self._revisions.values())
         kinds = tuple(sorted(self.kinds - state.kinds))
-        return records.seal_bytes(Record(state.link, writer, state.head, state.saved, hash, *news, kinds, self.gap))
+        start = state.link, writer, state.head, state.saved, hash
+        return records.seal_bytes(Record(*start, *news, kinds, self.gap, self.checkpoints))
 
     def submit(self, submission: Submission) -> int:
         client = submission.client
@@ -284,6 +286,10 @@ class Draft:
             self.actions[index] = replace(action, revised=known is not None and known.step is not None)
         elif (known.step == action.step and action.revised) if known else index not in state.scheduled:
             self.actions[index] = Outcome(index, None, "scheduled", action=True)
+
+    def list_checkpoints(self, attempt: int, checkpoints: Sequence[Checkpoint]) -> None:
+        self._fence(attempt)
+        self.checkpoints += checkpoints
 
     def seal(self, attempt: int, step: int | None = None) -> int:
         """`step` is the attempt's last, if the caller knows it."""

@@ -19,12 +19,13 @@ from msgspec import Struct
 from livesteer.log import forgotten, records
 from livesteer.log.acting import Acting, Move
 from livesteer.log.records import TAG_BYTES, Control, Damaged, Decision, Record, Refusal
-from livesteer.model.entries import ALARM, RAN, RECORD, Entry, Outcome, genesis, unknown_kind
+from livesteer.model.entries import ALARM, RAN, RECORD, Checkpoint, Entry, Outcome, genesis, unknown_kind
 from livesteer.wire.api import PIPELINE_MAX
 
 CLIENTS_MAX = 16_384
 # So many actions that have run or been cancelled are kept. Older ones are looked up in the records.
 ACTIONS_MAX = 16_384
+CHECKPOINTS_MAX = 1024
 CLIENT_BYTES_MAX = 8 << 20
 SNAPSHOT_EVERY_BYTES = 4 << 20
 RECORD_WEIGHT = 1024  # A record counts for so much beyond its bytes, so a snapshot comes at least every 4,096 records.
@@ -107,6 +108,7 @@ class State(Struct):
     with_arrays: list[int] = []  # These entries may name large arrays.
     with_orders: list[int] = []  # These entries may begin or end a record or an alarm.
     acting: Acting = msgspec.field(default_factory=Acting)
+    checkpoints: dict[str, Checkpoint] = {}  # They are listed by path, the oldest first.
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # Finding a plain dict's first key slows down as keys are dropped.
@@ -161,6 +163,9 @@ class State(Struct):
         ran_again = any(it.index in self.actions for it in record.actions)
         for action in record.actions:
             self._note_action(action)
+        for saved in record.checkpoints:
+            others = [it for it in self.checkpoints.items() if it[0] != saved.path]
+            self.checkpoints = dict([*others, (saved.path, saved)][-CHECKPOINTS_MAX:])
         self.control = record.control or self.control
         if record.control or ran_again:  # A fork may have undone some actions, or moved them.
             self.acted_step = _latest(self.actions.values())

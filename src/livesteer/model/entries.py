@@ -40,9 +40,9 @@ FOLLOW = "follow"  # has a parameter follow a series of `times` and `values`
 PLAN_POINTS_MAX = 1_000_000
 PAUSING = PAUSE, ADVANCE, PROCEED = "pause", "advance", "proceed"
 PAUSE_S_DEFAULT, PAUSE_S_MAX = 600.0, 7 * 86_400.0
-KINDS = frozenset(
-    {GROUP, SCHEDULE, CANCEL, FOLLOW, *PAUSING, *MONITOR_KINDS}
-)  # what this release can read, besides objects' commands
+SAVE, CHECKPOINT = "save", "checkpoint"  # The first is a command of the run, and the second is its effect.
+# This release can read these, besides objects' commands.
+KINDS = frozenset({GROUP, SCHEDULE, CANCEL, FOLLOW, SAVE, *PAUSING, *MONITOR_KINDS})
 LOST = "lost"  # stands in the history for a command that a restored log lacks, and its checkpoint holds
 STOP = "stop"  # the effect that ends a job, and so is not given again to a later attempt
 WAIT_FOR_TURN_S = 0.25  # the longest that a gateway keeps a command out of the log before it refuses it
@@ -224,6 +224,15 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
 
 # An attempt began while the entries up to this index were undecided, and the attempt before it had reached this step.
 Hold = tuple[int, int]
+
+
+class Checkpoint(Struct, frozen=True):
+    """The solver's own files, which it has said are whole. They hold the commands up to `index`."""
+
+    step: int
+    time: float | None
+    path: str
+    index: int
 
 
 class Plan(Struct):

@@ -65,6 +65,7 @@ class Steering:
         self._publisher = self._PUBLISHER(self._writer)
         self._objects = Objects(comm.rank)
         timed = Timed(comm)
+        self._sensor = timed.sensor
         self._commands = Commands(timed, opening, source, self._writer, self._publisher.bindings)
         self._ledger = self._commands.ledger
         progress = self._commands.resumed
@@ -368,6 +369,13 @@ class Steering:
         if self._commands.saves_together:
             self._boundary.meet_to_save(self.step)
         return self._commands.checkpoint(values, units, self._boundary.save_duties)
+
+    def saved(self, path: str | os.PathLike[str]) -> None:
+        """Say that the file or folder which holds the last `checkpoint` is whole, so that a branch can start from it.
+
+        Call it on all ranks. Rank 0's path is listed. It never waits, except briefly for a gateway after `close`.
+        """
+        self._commands.saves.note_whole(path, self.step, self._sensor)
 
     def close(self) -> frozenset[str]:
         """End the run, and wait until the log has every outcome. Collective.

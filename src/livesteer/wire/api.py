@@ -8,7 +8,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 
 from livesteer.model import errors
-from livesteer.model.entries import PAUSE_S_DEFAULT, PAUSE_S_MAX, Blob, Command, Outcome
+from livesteer.model.entries import PAUSE_S_DEFAULT, PAUSE_S_MAX, Blob, Checkpoint, Command, Outcome
 from livesteer.model.lineage import Lineage
 from livesteer.model.monitors import Monitor
 from livesteer.model.release import Release
@@ -332,6 +332,10 @@ class Proceed(Struct, forbid_unknown_fields=True):
     pass
 
 
+class Save(Struct, forbid_unknown_fields=True):
+    pass
+
+
 class Submit(Message):
     """Answered by Ack once durably logged, or by Failure. The run's own commands have an empty `object`.
 
@@ -381,6 +385,7 @@ class Await(Message):
     client: str = ""
     seq: int = 0
     proof: str = ""  # It comes from the command's Ack.
+    checkpoint: bool = False  # If True, it also waits until a checkpoint of the command's step is listed.
 
 
 class Done(Message):
@@ -556,6 +561,16 @@ class ActiveList(Message):
     items: list[Active]  # The oldest is first.
 
 
+class ListCheckpoints(Message):
+    """Answered by CheckpointList."""
+
+    timeout_s: float = 10.0
+
+
+class CheckpointList(Message):
+    checkpoints: list[Checkpoint]  # They are in the order of their steps.
+
+
 class Inspect(Message):
     """Answered by Status. With `nodes` every agent is asked for its own figures."""
 
@@ -683,6 +698,7 @@ Request = (
     | AskTiles
     | History
     | ListActive
+    | ListCheckpoints
     | Inspect
     | SetBudget
 )
@@ -704,6 +720,7 @@ Response = (
     | Tiles
     | Records
     | ActiveList
+    | CheckpointList
     | Status
     | Failure
 )

@@ -15,7 +15,7 @@ from msgspec import Raw, Struct
 from livesteer.budget.allowance import Allowance
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Topology
-from livesteer.model.entries import Entry, Outcome, Progress, Script
+from livesteer.model.entries import Checkpoint, Entry, Outcome, Progress, Script
 from livesteer.model.release import OURS, Release
 from livesteer.wire.past import Holdings, Parcel
 from livesteer.wire.receipts import Receipts, Rewind
@@ -425,6 +425,7 @@ class Finish(Message):
 
     attempt: int
     outcomes: list[Outcome]
+    checkpoints: list[Checkpoint] = []
 
 
 class Who(Message):

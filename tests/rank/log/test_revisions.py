@@ -16,7 +16,7 @@ from tests.support import wait_until
 def test_each_revision_is_in_the_ring_or_is_sent_until_a_gateway_takes_it(tmp_path):
     count, saved, outages = KEPT[ACTIONS] + 50, [], [livesteer.Unavailable("away")] * 2
 
-    def save(attempt, outcomes):
+    def save(attempt, outcomes, checkpoints):
         if outages:
             raise outages.pop()
         saved.extend([(attempt, it.index, it.status, it.revised) for it in outcomes])

@@ -17,7 +17,7 @@ module livesteer
             livesteer_set_layout, livesteer_set_bounds, livesteer_points, livesteer_set_rows, &
             livesteer_parameters, livesteer_view, livesteer_delete, livesteer_binder, livesteer_bind, livesteer_edit, &
             livesteer_allocate, livesteer_writing, livesteer_release, livesteer_fail, livesteer_command, &
-            livesteer_reaction_cost, &
+            livesteer_reaction_cost, livesteer_saved, &
             livesteer_react, livesteer_given, livesteer_get, livesteer_contains, livesteer_set, livesteer_callback, &
             livesteer_unstructured, livesteer_set_topology, livesteer_wanted
 
@@ -148,6 +148,12 @@ contains
     if (failed(take(at, count), stat)) return
     call c_f_pointer(at, bytes, [count])
     allocate (state(count), source=bytes)
+  end subroutine
+
+  recursive subroutine livesteer_saved(path, stat)
+    character(*), intent(in) :: path
+    integer, intent(out), optional :: stat
+    call check(c_saved(c(path)), stat)
   end subroutine
 
   recursive subroutine livesteer_progress(step, index, stat)

@@ -33,6 +33,10 @@ interface
     type(c_ptr), intent(out) :: bytes
     integer(c_size_t), intent(out) :: count
   end function
+  integer(c_int) function c_saved(path) bind(c, name="livesteer_saved")
+    import
+    character(kind=c_char), intent(in) :: path(*)
+  end function
   integer(c_int) function c_progress(step, index) bind(c, name="livesteer_progress")
     import
     integer(int64), intent(out), optional :: step, index

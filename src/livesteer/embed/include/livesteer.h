@@ -76,6 +76,9 @@ int livesteer_close(void);
 int livesteer_checkpoint_together(const void **bytes, size_t *count);
 /* The same, but it waits for no other rank. Each leaves its part of the tracks in the run's folder. */
 int livesteer_checkpoint(const void **bytes, size_t *count);
+/* Says that the file or folder which holds the last checkpoint is whole, so that a branch can start from it. A branch's
+ * solver finds its copy in the environment variable LIVESTEER_CHECKPOINT. Call it on all ranks. It never waits. */
+int livesteer_saved(const char *path);
 /* After livesteer_attach: false on all ranks if nobody steers or checks the run, so that it has started no Python. */
 bool livesteer_steered(void);
 /* The last boundary's step, and the index of the command that is running. Either may be NULL.
@@ -293,6 +296,7 @@ static struct livesteer_exceptions : livesteer_unwinder {
 #define livesteer_attach_copying(...) LIVESTEER_MUST(livesteer_attach_copying(__VA_ARGS__))
 #define livesteer_close(...) LIVESTEER_MUST(livesteer_close(__VA_ARGS__))
 #define livesteer_checkpoint(...) LIVESTEER_MUST(livesteer_checkpoint(__VA_ARGS__))
+#define livesteer_saved(...) LIVESTEER_MUST(livesteer_saved(__VA_ARGS__))
 #define livesteer_checkpoint_together(...) LIVESTEER_MUST(livesteer_checkpoint_together(__VA_ARGS__))
 #define livesteer_progress(...) LIVESTEER_MUST(livesteer_progress(__VA_ARGS__))
 #define livesteer_end_step(...) LIVESTEER_MUST(livesteer_end_step(__VA_ARGS__))

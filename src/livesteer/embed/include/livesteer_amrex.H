@@ -147,6 +147,9 @@ public:
         if (!file) refuse("cannot write " + checkpoint + FILE_NAME);
     }
 
+    // Says that the checkpoint's folder is whole, so that a branch can start from it.
+    void saved(const std::string& checkpoint) const { must(livesteer_saved(checkpoint.c_str())); }
+
     // Tags the regions that clients want refined. Each tag stands for `coarsening` cells of the level.
     void tag(int level, amrex::TagBoxArray& tags, const amrex::IntVect& coarsening) {
         for (Refinement& it : refinements_) {

@@ -51,8 +51,9 @@ public:
         if ((owes_checkpoint_ = must_wait())) return;
         const int earlier = std::exchange(this->last_checkpoint, -1);
         Base::checkPoint();
+        const std::string folder = amrex::Concatenate(this->check_file_root, this->levelSteps(0), this->file_name_digits);
         if (this->last_checkpoint < 0) this->last_checkpoint = earlier;  // The inputs have turned checkpoints off.
-        else steering.save(amrex::Concatenate(this->check_file_root, this->levelSteps(0), this->file_name_digits));
+        else steering.save(folder), steering.saved(folder);
     }
     void writePlotFile() override {
         if (!(owes_plot_ = must_wait())) Base::writePlotFile();

@@ -35,12 +35,14 @@ from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
     BACKLOG_MAX,
     CANCEL,
+    CHECKPOINT,
     FOLLOW,
     GROUP,
     KINDS,
     MONITOR_KINDS,
     PAUSING,
     RAN,
+    SAVE,
     SCHEDULE,
     STOP,
     Cause,
@@ -68,6 +70,7 @@ from livesteer.rank.commands.overruns import Stopwatch
 from livesteer.rank.commands.pauses import Pauses
 from livesteer.rank.commands.plans import Plans
 from livesteer.rank.commands.reactions import Reactions
+from livesteer.rank.commands.saves import Saves
 from livesteer.rank.commands.schedules import Moment, Pace, Schedules, unpriced_handlers
 from livesteer.rank.commands.tentative import COMMANDS_MAX, Passed, Tentative
 from livesteer.rank.commands.timeline import Timeline
@@ -121,7 +124,8 @@ class Commands:
         self.payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
         known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # Format 1's are only roughly known.
         self._fates = Fates(writer.control.receipts if writer else None, known)
-        self._fates.on_overwritten = partial(source.send_revision, opening.attempt)
+        self._fates.on_overwritten = partial(source.send, opening.attempt)
+        self.saves = Saves(partial(source.send, opening.attempt))
         self.ledger = Ledger(resumed.index, resumed.hash, self.payloads.hold)
         mailbox = writer.mailbox if writer else None
         self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self.payloads, mailbox)
@@ -136,7 +140,7 @@ class Commands:
 
         # What runs commands, and what they have left in force.
         self.failures = Failures(self._comm)
-        self._reactions = Reactions(self.failures, set(resumed.effects) - {STOP})
+        self._reactions = Reactions(self.failures, set(resumed.effects) - {STOP, CHECKPOINT})
         self._applier = Applier(
             self._comm, bindings, self._reactions, self.incarnations, self.failures, self._attempt == 1
         )
@@ -364,6 +368,7 @@ class Commands:
 
     def add_cost(self, aftermath_s: float) -> None:
         """Share among this boundary's receipts what the solver has spent because of them."""
+        aftermath_s, self.saves.due_s = aftermath_s + self.saves.due_s, 0.0
         for receipt in self._fates.unwritten if aftermath_s else ():
             receipt.cost_s += aftermath_s / len(self._fates.unwritten)
 
@@ -428,6 +433,8 @@ class Commands:
                 "must not replace the other's; end this job"
             )
         self.deletions.note_checkpoint(self.step, ledger.applied, self._waiting().values())
+        time = self.timeline.time_before if self.timeline.time is None else self.timeline.time
+        self.saves.note_taken(self.step, time, ledger.applied)
         return codec.encode(
             Progress(
                 self.resumed.run_id,
@@ -439,7 +446,7 @@ class Commands:
                 values=values,
                 outcomes=self._fates.outcomes(),
                 schedules=self._schedules.waiting,
-                time=self.timeline.time_before if self.timeline.time is None else self.timeline.time,
+                time=time,
                 attempt=self._forks_seen,
                 effects=sorted(self._reactions.effects),
                 units=units,
@@ -750,6 +757,8 @@ class Commands:
             result = self._begin_plan(index, command)
         elif not command.key and command.name in PAUSING:
             result = self._pause(command, saved)
+        elif not command.key and command.name == SAVE:
+            result = self._save(saved)
         elif not command.key and command.name == CANCEL:
             result = self._cancel(command.args["index"], self._repeats.binds(saved))
         elif not command.key and command.name in MONITOR_KINDS:
@@ -942,6 +951,13 @@ class Commands:
             if reason := self.pauses.objection(command, self.is_ending):
                 return refusal(Cause.PAUSE, reason)
             self.pauses.obey(command, self.step)
+        return Result("applied", True)
+
+    def _save(self, saved: Outcome | None) -> Result:
+        """One that is only being repeated has no effect."""
+        if not saved:
+            self._reactions.effects.add(CHECKPOINT)
+            self.saves.ask(self.step)
         return Result("applied", True)
 
     def _cancel(self, index: int, has_applied: bool) -> Result:

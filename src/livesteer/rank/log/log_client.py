@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from livesteer.frames.topology import take_from_agent
 from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
+from livesteer.model.entries import SCHEDULE, Blob, Checkpoint, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.model.lineage import Lineage
 from livesteer.model.monitors import for_the_log
@@ -98,13 +98,14 @@ class LogClient:
             spare_s = max(self._patience_s - _FINISH_S, 0.0)
             self._patience_s -= min(max(monotonic() - started - copying_s, 0.0), spare_s)
 
-    def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
-        self._call(tree.Finish(attempt, outcomes))
+    def finish(self, attempt: int, outcomes: list[Outcome], checkpoints: list[Checkpoint]) -> None:
+        self._patience_s = max(self._patience_s, _FINISH_S * bool(checkpoints))
+        self._call(tree.Finish(attempt, outcomes, checkpoints))
 
-    def save(self, attempt: int, outcomes: list[Outcome]) -> None:
+    def save(self, attempt: int, outcomes: list[Outcome], checkpoints: list[Checkpoint]) -> None:
         """In mid-run, from a thread that has this client to itself."""
         self._patience_s = RESUME_S
-        self._call(tree.Finish(attempt, outcomes))
+        self._call(tree.Finish(attempt, outcomes, checkpoints))
 
     def _ask_to_begin(self, request: tree.Begin) -> Any:
         """A gateway that hears the last attempt knows best whether it still runs."""

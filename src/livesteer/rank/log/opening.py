@@ -26,6 +26,7 @@ from livesteer.model.entries import (
     FORMAT,
     TRACK,
     Blob,
+    Checkpoint,
     Command,
     Entry,
     Outcome,
@@ -40,7 +41,7 @@ from livesteer.rank.collectives.comm import Communicator, from_first
 from livesteer.rank.collectives.failures import end_job
 from livesteer.rank.log.launched import check_launch
 from livesteer.rank.log.ledger import decode_command, may_have_blobs
-from livesteer.rank.log.revisions import RevisionSender
+from livesteer.rank.log.sender import Sender
 from livesteer.rank.log.takeover import Lookout
 from livesteer.wire import codec
 
@@ -123,7 +124,8 @@ class LogSource:
         self._spool: IO[bytes] | None = None  # a file with no name, for arrays that wait for their commands
         self._spooled: dict[str, tuple[int, int]] = {}  # by digest: where, and how long
         self._skipped: set[int] = set()
-        self._revisions: RevisionSender | None = None
+        self._sender: Sender | None = None
+        self._has_finished = False
         self.run_folder: RunFolder | None = None  # until this attempt has ended the run itself
         self.lookout: Lookout | None = None  # on every rank of a steered run
         self.abandoned = False  # the simulation has left its `with` block by an exception
@@ -176,20 +178,24 @@ class LogSource:
             return Ending(entries, cut_short=last is not None or isinstance(error, Unavailable))
         return Ending(entries)
 
-    def send_revision(self, attempt: int, outcome: Outcome) -> None:
-        """It never waits, and does nothing except on rank 0 of a steered run."""
-        if client := self._client:
-            self._revisions = self._revisions or RevisionSender(partial(copy(client).save, attempt))
-            self._revisions.send(outcome)
+    def send(self, attempt: int, item: Outcome | Checkpoint) -> None:
+        """It does nothing except on rank 0 of a steered run. It waits only after closing, when the job may end next."""
+        if self._has_finished and isinstance(item, Checkpoint):
+            self.finish(attempt, [], [item])
+        elif client := self._client:
+            self._sender = self._sender or Sender(partial(copy(client).save, attempt))
+            self._sender.send(item)
 
-    def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
-        if self._revisions:
-            self._revisions.close()
+    def finish(self, attempt: int, outcomes: list[Outcome], checkpoints: Iterable[Checkpoint] = ()) -> None:
+        sender, self._sender, self._has_finished = self._sender, None, True
         try:
             if self._client:
-                self._client.finish(attempt, outcomes)
+                self._client.finish(attempt, outcomes, [*(sender.close() if sender else ()), *checkpoints])
         except SteeringError as error:
-            logger.warning("the steps of the last commands may not be saved: %s", error)
+            lost = (
+                "the checkpoint may not be listed" if checkpoints else "the steps of the last commands may not be saved"
+            )
+            logger.warning("%s: %s", lost, error)
 
     def read_blob(self, blob: Blob) -> bytes:
         if not self._spool:
