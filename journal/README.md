@@ -68,6 +68,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 ## The tree, and scale
 
 - [One call on Row: do real links agree with Far?](row.md)
+- [Where the time goes between machines](where-the-time-goes.md)
 - [Losing a station, gateway, agent or cell at peak load](failover-at-peak.md)
 - [From two machines to 128](scale.md)
 - [The run on 1,000 machines](full-size.md)

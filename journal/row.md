@@ -34,6 +34,8 @@ No answer was wrong by its witness fields. The served queries had a p99 of 1.9 s
 
 ## Leads, none of them tested
 
+[A later trace](where-the-time-goes.md) bore out the first, and found little or nothing of the second and third.
+
 1. Every millisecond that steering takes on the slowest core is on the critical path, and that core was 2.5 times slower than the rest. The other 63 had time to spare, so refusing queries that don't touch it saves nothing.
 2. The tunnels' work for steering's bytes runs on the ranks' core, and is not charged (bug 165). Sending was measured at 2.5 to 3.8 CPU s for each GB on such machines, which is several times the agent's own cost.
 3. The solver's reduction shares links and tunnels with a step's answers, so it may wait behind them. Far delays collectives by a constant, and can't show that.

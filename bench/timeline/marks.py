@@ -6,6 +6,7 @@ import functools
 import os
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -36,7 +37,7 @@ class Marks:
         self._rows: list[tuple[Any, ...]] | None = None
         self._at: list[float] = []  # of this step's phases so far, as is the next
         self._cpu_s: list[float] = []
-        self._count: Callable[[], tuple[float, ...]] = lambda: (0.0,) * len(COUNTERS)
+        self._counters: _Counters | None = None  # One rank reads them for the whole machine.
         Halo.swap_strips = self._marking(Halo.swap_strips, "", "halo")
         Model._run_stencil = self._marking(Model._run_stencil, "", "stencil")
         Model.advance = self._marking(Model.advance, "", "regrid")
@@ -44,18 +45,18 @@ class Marks:
 
     def begin(self) -> None:
         self._folder.mkdir(exist_ok=True)
-        try:
-            (self._folder / "counting").touch(exist_ok=False)  # One rank reads the counters for the whole machine.
-        except FileExistsError:
-            pass
-        else:
-            self._count = _machine_counters()
+        with suppress(FileExistsError):
+            (self._folder / "counting").touch(exist_ok=False)
+            self._counters = _Counters()
+        if self._counters:
+            self._counters.find_agent()
         self._rows = []
 
     def passed(self, step: int, steered: bool) -> None:
         self._mark("after")
         if self._rows is not None and len(self._at) == len(PHASES):
-            self._rows.append((step, steered, self._at, self._cpu_s, self._count()))
+            counts = self._counters.read() if self._counters else (0.0,) * len(COUNTERS)
+            self._rows.append((step, steered, self._at, self._cpu_s, counts))
         self._at, self._cpu_s = [], []
 
     def end(self, rank: int) -> None:
@@ -102,23 +103,31 @@ def join(folder: Path, ranks: int, cores: int) -> bytes:
     return rows.tobytes()
 
 
-def _machine_counters() -> Callable[[], tuple[float, ...]]:
-    """Reads `COUNTERS` for this process's machine: its cores, its agent, and its links to others."""
-    stage = next(it for it in psutil.Process().parents() if "stage" in it.cmdline())
-    family = [it for it in stage.children(recursive=True) if "agent" in it.cmdline()]
-    clocks = [~it.pid << 3 | 2 for it in family]  # as clock_getcpuclockid(3) makes them
-    cores = {f"cpu{core}".encode() for core in stage.cpu_affinity()}
-    stat, links = (os.open(path, os.O_RDONLY) for path in ("/proc/stat", "/proc/net/dev"))
-    tick_s = 1 / os.sysconf("SC_CLK_TCK")
+class _Counters:
+    """Reads `COUNTERS` for the machine whose stage started this process: its cores, its agent, and its links."""
 
-    def count() -> tuple[float, ...]:
-        ticks = [words for line in os.pread(stat, 4096, 0).splitlines() if (words := line.split())[0] in cores]
-        devices = [line.split() for line in os.pread(links, 4096, 0).splitlines()[2:] if b"lo:" not in line]
+    def __init__(self) -> None:
+        self._stage = next(it for it in psutil.Process().parents() if "stage" in it.cmdline())
+        self._cores = {f"cpu{core}".encode() for core in self._stage.cpu_affinity()}
+        self._files = [os.open(path, os.O_RDONLY) for path in ("/proc/stat", "/proc/net/dev")]
+        self._agent_s: dict[int, float] = {}  # by CPU clock: the last reading, which stays if its process is killed
+
+    def find_agent(self) -> None:
+        for process in self._stage.children(recursive=True):
+            with suppress(psutil.NoSuchProcess):
+                if "agent" in process.cmdline():
+                    self._agent_s[~process.pid << 3 | 2] = 0.0  # as clock_getcpuclockid(3) makes it
+
+    def read(self) -> tuple[float, ...]:
+        stat, links = (os.pread(file, 1 << 16, 0).splitlines() for file in self._files)
+        ticks = [words for line in stat if line.startswith(b"cpu") and (words := line.split())[0] in self._cores]
+        devices = [line.split() for line in links[2:] if b"lo:" not in line]
+        for clock in self._agent_s:
+            with suppress(OSError):
+                self._agent_s[clock] = time.clock_gettime(clock)
         return (
-            *(sum(int(it[column]) for it in ticks) * tick_s for column in (4, 5, 8)),
-            sum(map(time.clock_gettime, clocks)),
+            *(sum(int(it[column]) for it in ticks) / os.sysconf("SC_CLK_TCK") for column in (4, 5, 8)),
+            sum(self._agent_s.values()),
             # Traffic through a tunnel passes two devices, so this takes the busiest.
             *(max((int(it[column]) for it in devices), default=0) for column in (1, 2, 9, 10)),
         )
-
-    return count

@@ -7,6 +7,7 @@ import sys
 from contextlib import ExitStack
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from bench.setting import Setting
@@ -34,6 +35,11 @@ def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path):
     gather, turns, faults = map(json.loads, (tmp_path / "2" / "results.jsonl").read_text().splitlines())
     assert gather["gathers"][0]["bytes"] > 0
     assert turns["turns"] >= 2
+    assert {kind for kind, it in turns["timeline"].items() if it["steps"]} == {"bare", "steered"}
+    (rows,) = np.load(tmp_path / "2" / "timeline-ordinary-1.npz").values()
+    after_s = rows["cpu_s"][:, :, -1]
+    assert after_s[rows["steered"]].mean() > after_s[~rows["steered"]].mean() > 0
+    assert (rows["agent_s"].sum(axis=1) > 0).tolist() == [True, True]
     assert {"ranks", "agent", "station", "gateway", "ranks machine"} <= turns["cpu_percent"].keys()
     assert f"kill agent on {net}.2" in [episode["cause"] for episode in faults["episodes"]]
     for row in (turns, faults):  # the second can foresee `inflow` only if the first one's writes were cleared
