@@ -52,6 +52,11 @@ A wrong guess: yielding to the loop once a millisecond seemed polite enough. But
 Through the blocking client, beside Saltmarsh with a short log, the median ack was 2.77, 2.91 and 3.09 ms in three runs of 1,500 commands, and 2.78, 2.97 and 3.13 with `based_on`.
 **A miss:** in a burst of 64 commands, `based_on` adds 17 µs to each, which is 22 to 32% of what the log alone takes. Each command is tested against all the earlier ones of its round.
 
+That miss was looked at again. The round's own rows were kept in a `Footprints`, which also fills a table that nobody read. A plain list, and no search of the index when the basis is the log's head, took the referee's CPU time for one command
+from 15.1 to 13.1 µs, or from 14.0 to 10.4 at the head. It is 3.9 with no `based_on`. A tenth of the log alone would be 6 µs more than that, so the miss stands there, and the rest is spread over half a dozen small calls.
+A client doesn't see it. Before that change, bursts of 64 `add`s through the asyncio client and a real gateway were acked in 70.1, 91.2 and 97.5 ms, and with `based_on` in 70.0, 95.1 and 94.1 (medians of 60 alternating pairs, on eight quiet cores).
+The log alone took 3.9 ms of that, and 16 to 40% more with `based_on`.
+
 ## Owners, and what is in force
 
 `log/acting.py` keeps the entries that may begin or end a schedule or a forcing, with their outcomes, in the log's state. Nothing there is marked as in force. That is worked out when it is asked, so a skip or a resume needs no repair.
@@ -64,7 +69,8 @@ Four places used to say which monitors are in force. What became of them:
 - `RunState.monitors_sent` is gone. A new monitor is checked against the ranks' list, the log's later entries, and the commands in this gateway's queue. So it also sees what other gateways have logged.
   The queue must count: without it, a client that sends many records at once would have them acked and then rejected, where it should get `Overloaded`.
 - The ranks' `Monitors` stays, since the ranks must work with no gateway.
-- `RunPosition` still stores the ranks' list, but only for what the log lacks: that a monitor was stopped for its cost, and the monitors of a checkpoint that is newer than a restored log. It can go only once a stop is logged as an outcome.
+- `RunPosition` still stores the ranks' list, but only for what the log lacks: that a monitor was stopped for its cost, and the monitors of a checkpoint that is newer than a restored log. It can't be derived from the log.
+  The ranks decide a stop at a boundary, with no gateway, so they would have to report it as an outcome. And a restored log would still lack the checkpoint's monitors, their firings and the attempts that led to it.
 
 One thing broke on the way. A read of a track waits until the commands about its name have applied. With the log as the source, that included a `forget` which a resumed run would reach only hundreds of steps later. So it doesn't wait during a catch-up.
 
@@ -73,7 +79,8 @@ One thing broke on the way. A read of a track waits until the commands about its
 Twelve clients added 1 to one parameter with `based_on`, through three gateways that were killed five times. The log held 1 to 798 in order, beside 9,536 conflicts.
 
 A conflict first raised the index in the client's `seen`, which means "known to be applied". But the entry in the way is only logged. While the run was dead, the client's monitors and `orders()` waited for it, and after an end that left it `not_applied`, so did all its queries.
-The gateway could have lowered that index for an ended run, but then a gateway that had missed a resume would have hidden a client's own command. So `Seen.awaited` holds it apart, only queries wait for it, and an ended run drops it.
+The gateway could have lowered that index for an ended run, but then a gateway that had missed a resume would have hidden a client's own command. So `Seen.awaited` holds it apart, only views wait for it, and an ended run drops it.
+Subscriptions were overlooked, so a loop that read from one retried on an update that lacked the cause: in one of the first two seeds, with four such loops. Queries, the gateway's subscribers and the client's waiting updates now all ask `Seen.index_due`.
 
 A console's test had failed once with a later `set` logged and the earlier `follow` missing. The guess was a sleeping tab. In fact a gateway that had just restarted, and had heard of no objects yet, refused the series for good with "there is no object".
 The tab showed that error and gave up its place. Stopping the agent across the restart shows it every time. `RunState.spec` now raises `Unavailable` until the gateway has heard.

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from livesteer.log.acting import Acting
-from livesteer.log.footprints import Footprints, Search, summary_of
+from livesteer.log.footprints import Row, Search, among, indexed_rows, summary_of
 from livesteer.log.records import Refusal
 from livesteer.log.state import State
 from livesteer.model.entries import CANCEL, FOLLOW, Command
@@ -46,7 +46,7 @@ class Referee:
         self._state, self._index = state, index
         self._bodies: list[bytes] = []
         # These two take in the draft's entries only when they are needed.
-        self._footprints: Footprints | None = None
+        self._rows: list[Row] = []
         self._acting, self._acted = state.acting, 0
 
     def add(self, body: bytes) -> None:
@@ -65,12 +65,11 @@ class Referee:
             return Refusal(BadRequest.code, f"based_on is {based_on}, and the log has only {head} commands")
         found = list(guard.found)
         if based_on < head + len(self._bodies) and len(found) < ENTRIES_MAX:
-            found += self._index.find_now(search := guard.search(body), based_on)
-            if self._bodies:
-                self._footprints = own = self._footprints or Footprints(head)
-                for earlier in self._bodies[own.last - head :]:
-                    own.add(own.last + 1, earlier)
-                found += own.find(search, max(based_on, head))
+            search, rows = guard.search(body), self._rows
+            for place in range(int(rows[-1][-1]) - head if rows else 0, len(self._bodies)):
+                rows += indexed_rows(head + place + 1, self._bodies[place])
+            found += self._index.find_now(search, based_on) if based_on < head else ()
+            found += [it for it in among(rows, search) if it > based_on]
         if not found:
             return None
         why = f"command {found[0]} has written to the same place since the reply that this one is based on"

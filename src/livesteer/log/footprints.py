@@ -26,7 +26,7 @@ from livesteer.model.footprint import EVERYWHERE, Box, Write, footprint
 from livesteer.model.spec import name_in
 
 TABLE_ROWS, NEAR_ROWS = 4096, 256
-_Row = tuple[float, ...]
+Row = tuple[float, ...]
 _Span = tuple[float, float]
 _NAMES = 2.0**33  # Every name's interval lies between 1 and this. A parameter's is mirrored below 0.
 _ANY, _NAMED = (-math.inf, math.inf), (1.0, _NAMES)
@@ -41,7 +41,7 @@ _decode = msgspec.msgpack.Decoder(Command, ext_hook=lambda code, data: True).dec
 
 class Summary(NamedTuple):
     command: Command  # It has True in place of each array.
-    rows: Sequence[_Row]
+    rows: Sequence[Row]
 
 
 def summary_of(body: bytes) -> Summary:
@@ -70,17 +70,17 @@ def _field_of(write: Write) -> _Span:
     return _ALL_FIELDS if write.name is None else _span(write.name, write.box is None)
 
 
-def _row(object: _Span, field: _Span, user: _Span, box: Box) -> _Row:
+def _row(object: _Span, field: _Span, user: _Span, box: Box) -> Row:
     x0, y0, z0, x1, y1, z1 = box
     return object[0], field[0], user[0], x0, y0, z0, -object[1], -field[1], -user[1], -x1, -y1, -z1
 
 
-def _probe(object: _Span, field: _Span, user: _Span, box: Box) -> _Row:
+def _probe(object: _Span, field: _Span, user: _Span, box: Box) -> Row:
     x0, y0, z0, x1, y1, z1 = box
     return object[1], field[1], user[1], x1, y1, z1, -object[0], -field[0], -user[0], -x0, -y0, -z0
 
 
-def _rows_of(command: Command) -> list[_Row]:
+def _rows_of(command: Command) -> list[Row]:
     """An entry that writes nothing has a row too. One that a restored log has lost may have written anything."""
     if not command.key and command.name == LOST:
         return [_row(_ANY, _ALL_FIELDS, _NOBODY, EVERYWHERE)]
@@ -92,8 +92,8 @@ def _rows_of(command: Command) -> list[_Row]:
 class Search(NamedTuple):
     """It finds the rows that meet one of the `probes`, and none of those in `unless`."""
 
-    probes: Sequence[_Row]
-    unless: Sequence[_Row] = ()
+    probes: Sequence[Row]
+    unless: Sequence[Row] = ()
 
     @classmethod
     def for_conflicts(cls, body: bytes, overlooks_own: bool) -> Search:
@@ -148,7 +148,7 @@ class Table(NamedTuple):
         indices = self.indices[found]
         return list(dict.fromkeys(indices[(indices > after) & (indices < before)].tolist()))
 
-    def _meeting(self, probes: Iterable[_Row]) -> np.ndarray | None:
+    def _meeting(self, probes: Iterable[Row]) -> np.ndarray | None:
         found = None
         for probe in probes:
             meets = np.ones(len(self.indices), bool)
@@ -170,14 +170,23 @@ def _packed(column: np.ndarray) -> tuple[list[float] | None, np.ndarray]:
     return values.tolist(), values.searchsorted(column).astype(np.uint8)[: None if len(values) > 1 else 0]
 
 
-def _meeting(rows: list[_Row], probes: Iterable[_Row]) -> list[_Row]:
-    """As a table's, for so few rows that NumPy would take longer to begin. Most rows differ in x."""
-    return [
-        row
-        for probe in probes
-        for row in rows
-        if row[3] < probe[3] and row[9] < probe[9] and row[1] < probe[1] and all(map(lt, row, probe))
-    ]
+def indexed_rows(index: int, body: bytes) -> list[Row]:
+    return [(*row, index) for row in summary_of(body).rows]
+
+
+def among(rows: list[Row], search: Search) -> list[int]:
+    """As a table's `find`, for so few indexed rows that NumPy would take longer to begin."""
+    if not (found := _meeting(rows, search.probes)):
+        return []
+    return sorted({int(it[-1]) for it in {*found}.difference(_meeting(found, search.unless))})
+
+
+def _meeting(rows: list[Row], probes: Iterable[Row]) -> list[Row]:
+    found = []
+    for probe in probes:
+        right, left = probe[3], probe[9]  # Most rows differ in x.
+        found += [row for row in rows if row[3] < right and row[9] < left and all(map(lt, row, probe))]
+    return found
 
 
 class Footprints:
@@ -192,11 +201,11 @@ class Footprints:
             after  # `_newest` has the rows after `near`, and `_filling` after `_after`.
         )
         self._filling = array("d")
-        self._newest: list[_Row] = []
+        self._newest: list[Row] = []
 
     def add(self, index: int, body: bytes) -> None:
-        for row in summary_of(body).rows:
-            self._newest.append(row := (*row, index))
+        for row in indexed_rows(index, body):
+            self._newest.append(row)
             self._filling.extend(row)
         self.last = index
         if len(self._newest) > 2 * NEAR_ROWS:
@@ -218,11 +227,9 @@ class Footprints:
         """As a table's `find`. It takes microseconds, if `after` is `near` or later."""
         if after < self.near:
             return [index for it in self.tables() if it.last > after for index in it.find(search, after)]
-        if not (found := _meeting(self._since(after), search.probes)):
-            return []
-        return sorted({int(it[-1]) for it in {*found}.difference(_meeting(found, search.unless))})
+        return among(self._since(after), search)
 
-    def _since(self, after: int) -> list[_Row]:
+    def _since(self, after: int) -> list[Row]:
         return self._newest[bisect_right(self._newest, after, key=_index_of) :]
 
     def _table(self, column_of: Callable[[np.ndarray], tuple[list[float] | None, np.ndarray]]) -> Table:
