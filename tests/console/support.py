@@ -18,6 +18,19 @@ SALTMARSH = ["--patches", "64", "--patch-size", "8", "--work", "20", "--regrid-e
 MARGIN = {"left": 62, "top": 12, "right": 96, "bottom": 34}
 
 
+def send_again(page: Page, cluster: LocalCluster, token: str, request: dict[str, object]) -> dict[str, object]:
+    """The answer to a request that was held up on its way, and now arrives on another connection."""
+    script = """(requests) => new Promise((resolve) => {
+        const socket = new WebSocket(`ws://${location.host}/api/ws`);
+        const next = () => socket.send(JSON.stringify(requests.shift()));
+        socket.onopen = next;
+        socket.onmessage = ({ data }) => (requests.length ? next() : resolve(JSON.parse(data)));
+    })"""
+    with page.context.browser.new_context() as elsewhere:
+        (tab := elsewhere.new_page()).goto(cluster.urls[0])
+        return tab.evaluate(script, [{"type": "Login", "id": 1, "token": token}, request])
+
+
 @dataclass
 class Console:
     page: Page

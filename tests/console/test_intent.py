@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 
 from livesteer.front import tokens
 from livesteer.launch import LocalCluster
-from tests.console.support import SALTMARSH, Console
+from tests.console.support import SALTMARSH, Console, send_again
 
 TRIANGLE = [(1000, 1000), (5000, 1000), (1000, 5000)]
 
@@ -182,6 +182,7 @@ def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, 
     elif session == "lapses":
         tokens.revoke(cluster.folder, "ann")
         console.shows("#unsent", "It is sent if the same user signs in")
+        page.once("dialog", lambda it: it.accept())
         console.press("Withdraw")
         console.shows("#unsent", "It won't be sent again, but the log may have it")
     else:
@@ -191,14 +192,7 @@ def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, 
         page.fill("#token", token)
         console.press("Connect")
     console.shows("#fate", "It will never apply")
-    late = {name: copies[0][name] for name in ("client", "seq", "born", "incarnation")}
-    answer = page.request.post(
-        f"{cluster.urls[0]}/api/objects/water/commands/add",
-        params=late,
-        data=copies[0]["args"],
-        headers={"Authorization": f"Bearer {token}"},
-    )
-    assert "withdrawn" in answer.json()["message"]
+    assert "withdrawn" in send_again(page, cluster, token, copies[0])["message"]
     assert sent() == []
 
 

@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 
 from livesteer.front import tokens
 from tests.console import cloud
-from tests.console.support import SALTMARSH, Console
+from tests.console.support import SALTMARSH, Console, send_again
 from tests.support import wait_until
 
 
@@ -97,14 +97,7 @@ def test_a_closed_tab_holds_nobody_up_and_its_command_cannot_come_later(cluster,
     send(first, 100, "Still trying")
     page.close()
     send(second, 200, "#1 applied")
-    late = line.turned_away[0]
-    answer = second.page.request.post(
-        f"{cluster.urls[0]}/api/objects/breach/commands/set",
-        params={name: late[name] for name in ("client", "seq", "born", "incarnation")},
-        data=late["args"],
-        headers={"Authorization": f"Bearer {cluster.token}"},
-    )
-    assert "withdrawn" in answer.json()["message"]
+    assert "withdrawn" in send_again(second.page, cluster, cluster.token, line.turned_away[0])["message"]
     assert inflows(cluster) == [200]
 
 
@@ -284,6 +277,9 @@ def test_an_unsent_command_stays_in_sight_at_the_sign_in_form(cluster, page, is_
     if is_reloaded:
         page.reload()
     console.shows("#unsent", "breach.set inflow=901")
+    console.press("Withdraw")  # It asks first, and the browser says no.
+    expect(page.locator("#unsent")).to_be_visible()
+    page.once("dialog", lambda it: it.accept())
     console.press("Withdraw")
     expect(page.locator("#unsent")).to_be_hidden()
     page.fill("#token", tokens.issue(cluster.folder, "ann", True))

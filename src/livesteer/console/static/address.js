@@ -2,6 +2,7 @@
 //
 // It never holds a secret, and nothing in it can send a command. What can't be read in it is passed over.
 
+import { LEVELS_MAX } from "./contours.js";
 import { byId, say } from "./dom.js";
 import { clip } from "./format.js";
 import { goesBy } from "./orders.js";
@@ -24,6 +25,7 @@ export function viewInAddress() {
     ...numbers.filter(([name, value]) => (name === "step" ? Number.isSafeInteger : Number.isFinite)(value)),
     ...FLAGS.map((name) => [name, given.has(name)]),
     ["plots", listIn(given.get("plots"))],
+    ["contours", listIn(`[${given.get("contours") ?? ""}]`, Number.isFinite)?.slice(0, LEVELS_MAX)],
   ]);
 }
 
@@ -39,10 +41,10 @@ export function checkAddress({ run, record, track, plots }, run_id, orders) {
   addEventListener("click", () => say(byId("address-problem"), ""), { once: true });
 }
 
-function listIn(text) {
+function listIn(text, isWanted = Boolean) {
   try {
     const list = parse(text ?? "");
-    return Array.isArray(list) ? list.filter(Boolean) : null;
+    return Array.isArray(list) ? list.filter(isWanted) : null;
   } catch {
     return null;
   }

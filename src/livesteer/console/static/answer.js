@@ -41,6 +41,7 @@ export class Answer {
     const canvas = paint && make("canvas");
     const rows = table && !paint ? firstRows(table) : [];
     const cut = table ? totalIfCut(table, reply) : [];
+    if (args.region && !table) cut.push(["region", args.region]);
     const placed = [args.field, ...["at", "start", "via", "end", "region"].map((name) => args[name])]
       .filter(Boolean)
       .map((it) => brief(it));

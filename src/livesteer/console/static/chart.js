@@ -1,15 +1,16 @@
 // A small chart of values against steps or distance.
 
-import { ALARM, INK, QUIET, RULE } from "./colours.js";
+import { ALARM, INK, MARK, QUIET, RULE } from "./colours.js";
 import { surface } from "./dom.js";
 import { limits, number, quantity, ticks } from "./format.js";
 
 /**
- * `series` is {pairs, across, unit, colour, gaps, mark}, where `across` is {name, unit, whole}. A value that isn't finite breaks
+ * `series` is {pairs, across, unit, colour, gaps, mark, events}, where `across` is {name, unit, whole}. A value that isn't finite breaks
  * the line, and so does a gap between whole numbers. `gaps` are stretches to shade, and `mark` a place for a rule.
+ * `events` are {place, text, isPointed}, and each gets a flag on the axis.
  * Returns the pair under the pointer, which is a pixel's x or null.
  */
-export function paintChart(canvas, { pairs, across, unit, colour, gaps = [], mark }, pointer = null) {
+export function paintChart(canvas, { pairs, across, unit, colour, gaps = [], mark, events = [] }, pointer = null) {
   const { pen, width, height } = surface(canvas);
   if (!pairs.length) return null;
   const [left, right, top, bottom] = [48, width - 14, unit ? 20 : 8, height - 30];
@@ -30,8 +31,14 @@ export function paintChart(canvas, { pairs, across, unit, colour, gaps = [], mar
   for (const [place, text] of ticks(first, last, Math.min(12, (right - left) / 40), across.whole ? 1 : 0))
     write(text, [Math.min(x(place), width - pen.measureText(text).width / 2), bottom + 10], "center");
   write(across.unit ? `${across.name} (${across.unit})` : across.name, [(left + right) / 2, bottom + 23], "center");
+  const flags = events.filter(({ place }) => place >= first && place <= last);
+  const named = flags.find((it) => it.isPointed || (pointer !== null && Math.abs(x(it.place) - pointer) < 4));
+  pen.fillStyle = MARK;
+  for (const { place } of flags) pen.fill(new Path2D(`M${x(place)} ${bottom - 7}l4 8h-8z`));
+  if (named) pen.fillRect(x(named.place), top, 1, bottom - top);
   const picked = pointer === null ? null : (pairs.findLast(([place]) => x(place) <= pointer) ?? pairs[0]);
-  if (picked) {
+  if (named) write(`${named.text}, step ${named.step}`, [0, 6], "left", width);
+  else if (picked) {
     const place = `${across.name} ${across.whole ? picked[0] : number(picked[0])}`;
     const isInGap = gaps.some(([from]) => from === picked[0]);
     write(isInGap ? "not recorded" : `${place}: ${quantity(picked[1], unit, 5)}`, [0, 6], "left", width);

@@ -14,6 +14,7 @@ export const ACCENT = "#1f5fa8";
 export const QUIET = "#5f6b7a";
 export const RULE = "#dde2e8";
 export const ALARM = "#b3261e";
+export const MARK = "#8e3bb5"; // of the history's commands
 export const GROUND = [238, 241, 244];
 export const DRY = [233, 226, 207]; // the lowest shade of water, unless all that is in sight is wet
 export const NOT_FINITE = [255, 0, 255];

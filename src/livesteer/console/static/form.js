@@ -3,11 +3,12 @@
 import { make, say } from "./dom.js";
 import { brief } from "./format.js";
 import { drawButton, inputFor } from "./inputs.js";
-import { dimOf } from "./plane.js";
+import { dimOf, hasLines } from "./plane.js";
 import { isBuiltinView, pathOf } from "./results.js";
 import { encode } from "./wire.js";
 
 const BUILTIN_WINDOW = "livesteer.views.window:Window";
+const FOR_GATHERS = ["values", "patches", "known", "at", "extent", "resample"]; // A write's `value` takes an array too.
 const PATH = ["start", "via", "end"];
 
 export const viewKey = (object, view, name) => JSON.stringify([object, view, name]);
@@ -36,6 +37,7 @@ const write = ({ control, typed }, text) => (typed ? (typed.text = text) : (cont
 
 export class Form {
   #inputs;
+  #needed;
   #sharers = new Map(); // for each of a view's own inputs, the function that passes its text on
 
   /**
@@ -49,8 +51,12 @@ export class Form {
     Object.assign(this, { spec: { ...spec }, name, declared, isCommand, keeps });
     this.signature = encode([spec.name, kind, name, declared, spec.regions]); // Forms with the same have the same inputs.
     const isOwn = isCommand ? keeps || !declared.stock : isView && !isBuiltinView(spec, name);
-    const context = { spec: this.spec, map, keeps, writes: declared.stock, isOwn };
-    const params = Object.entries(declared.params).filter(([key]) => !isView || !unasked(spec, name).includes(key));
+    const isWrite = isCommand && declared.stock && name === "write";
+    const takesLine = isCommand && declared.stock && "value" in declared.params && hasLines(spec);
+    const context = { spec: this.spec, map, keeps, writes: declared.stock, isOwn, isWrite, takesLine };
+    const hidden = isView ? unasked(spec, name) : isWrite ? FOR_GATHERS : [];
+    const params = Object.entries(declared.params).filter(([key]) => !hidden.includes(key));
+    this.#needed = params.filter(([key, param]) => param.required || (isWrite && key === "value")).map(([key]) => key);
     this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));
     this.isLine = spec.traits.windows && isView && ["line", "flux"].includes(name) && "start" in declared.params;
     if (this.isLine) this.#inputs.get("start").extras.push(this.#lineButton(context));
@@ -65,7 +71,7 @@ export class Form {
     for (const [name, { control, read }] of this.#inputs) {
       control.ariaInvalid = true;
       const value = read();
-      if (value === undefined && this.declared.params[name].required) throw new Error(`Fill in ${name}`);
+      if (value === undefined && this.#needed.includes(name)) throw new Error(`Fill in ${name}`);
       if (value !== undefined) args[name] = value;
       control.ariaInvalid = false;
     }

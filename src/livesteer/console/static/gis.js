@@ -1,7 +1,8 @@
-// The map, for a GIS: contours of the picture that is shown, and an address for live tiles.
+// Contours of the picture that is shown, on the map or for a GIS, and an address for live tiles.
 
+import { LEVELS_MAX, suggestedLevels } from "./contours.js";
 import { byId, say } from "./dom.js";
-import { number, ticks } from "./format.js";
+import { number } from "./format.js";
 import { download } from "./save.js";
 import { readStructure } from "./typed.js";
 import { toBase64 } from "./wire.js";
@@ -14,21 +15,31 @@ export function offerGis(link, map) {
   };
   byId("open-gis").onclick = () => {
     const { low = 0, high = 1 } = map.scale ?? {};
-    const levels = ticks(low, high, 5).filter(([value]) => low < value && value < high);
-    byId("levels").value = levels.map(([, text]) => text).join(", ");
+    byId("levels").value = map.levels.join(", ") || suggestedLevels({ low, high }, map.layers.choice.field);
+    byId("hide-contours").hidden = !map.levels.length;
     byId("tiles").hidden = true;
-    say(byId("gis-problem"), "");
+    say(byId("gis-problem"), map.shortfall && `${map.shortfall}. The contours stop there.`, "warn");
     byId("tiling").hidden = !map.spec.crs || map.isStored;
     byId("tile-limits").textContent = `${number(low)} to ${number(high)}`;
     byId("ask-tiles").onclick = attempt(() => showTiles(link, map, [low, high]));
     byId("gis").showModal();
   };
-  byId("contouring").onsubmit = attempt(() => saveContours(link, map));
+  const draw = (levels) => (map.drawContours(levels), byId("gis").close());
+  byId("contouring").onsubmit = attempt(async () => draw(readLevels()));
+  byId("hide-contours").onclick = () => draw([]);
+  byId("save-contours").onclick = attempt(() => saveContours(link, map));
   byId("close-gis").onclick = () => byId("gis").close();
 }
 
-async function saveContours(link, map) {
+function readLevels() {
   const levels = readStructure("levels", byId("levels").value, true);
+  if (!levels.length || levels.length > LEVELS_MAX || !levels.every(Number.isFinite))
+    throw new Error(`levels must be a list of 1 to ${LEVELS_MAX} numbers`);
+  return levels;
+}
+
+async function saveContours(link, map) {
+  const levels = readLevels();
   const { spec, field, plane, window, notes = [] } = (await map.exactScene()) ?? {};
   if (!window || plane.axis !== "z") throw new Error("Contours need a map of a field in x and y");
   const { step, time, missing, result } = window.reply;

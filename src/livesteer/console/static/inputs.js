@@ -21,10 +21,10 @@ const HINTS = {
 };
 const FILE_BYTES_MAX = 1 << 20;
 const UNFINISHED = /^unfinished (point|box|polygon|line)$/;
-const BUTTONS = { point: "Pick", box: "Box", polygon: "Polygon", line: "Draw" };
+const BUTTONS = { point: "Pick", box: "Box", polygon: "Polygon", line: "Line" };
 
 /**
- * `context` is {spec, map, keeps, writes, isOwn}. With `keeps`, a blank leaves a value as it is, so inputs start blank.
+ * `context` is {spec, map, keeps, writes, isOwn, isWrite, takesLine}. With `keeps`, a blank leaves a value as it is, so inputs start blank.
  * With `isOwn`, the simulation's own code gets the values.
  */
 export function inputFor(name, param, context) {
@@ -57,6 +57,7 @@ export function inputFor(name, param, context) {
   const unwritable = preset && /Infinity|NaN/.test(control.value) ? control.value : null; // but as the default
   const read = () => {
     const text = control.value.trim();
+    if (context.isWrite && name === "value" && text.startsWith("[")) return readStructure(name, text, true);
     const value = text === unwritable ? undefined : readText(name, param, text, spec);
     return param.type === "array" && isOwn && Array.isArray(value) && /\.|\de/i.test(text) ? asFloats(value) : value;
   };
@@ -131,7 +132,7 @@ function readText(name, { type }, text, { regions }) {
   if (!text) return undefined;
   if (type === "float" || type === "int") return readNumber(name, text);
   if (type === "region" && Object.hasOwn(regions, text)) return text;
-  if (UNFINISHED.test(text)) throw new Error(`${name} is an ${text}: finish drawing it, or type another`);
+  if (UNFINISHED.test(text)) throw new Error(`${name} is an ${text}: finish drawing it, type another, or press Esc`);
   if (type === "region" && !/^[[{]|,/.test(text)) {
     const names = Object.keys(regions).length ? `, or one of ${Object.keys(regions).join(", ")}` : "";
     throw new Error(`${name} must be a box's numbers with commas between, or GeoJSON${names}; not ${brief(text)}`);
@@ -139,31 +140,45 @@ function readText(name, { type }, text, { regions }) {
   return readStructure(name, text, type === "array");
 }
 
+const replaced = new Map(); // what the last drawing of each sort has replaced, for inputs that a later form has made
+
+addEventListener("keydown", ({ key }) => {
+  if (key !== "Escape") return;
+  for (const control of document.querySelectorAll("[data-sort]")) {
+    if (!UNFINISHED.test(control.value)) continue;
+    control.value = control.dataset.before ?? replaced.get(control.dataset.sort) ?? control.value;
+    control.dispatchEvent(new Event("input", { bubbles: true }));
+  }
+});
+
 /**
  * A button that fills in `controls` from a drawing; `toTexts` gives a text for each. Until the drawing is finished
- * they say so, and can't be sent. Only Esc brings back what they held.
+ * they say so, and can't be sent, in this form or the next. Only Esc brings back what they held.
  */
-export function drawButton(kind, controls, toTexts, { spec, map }) {
+export function drawButton(kind, controls, toTexts, { spec, map, sort = "region" }) {
+  const isRegion = kind !== "point" && controls.length === 1;
+  controls.forEach(({ dataset }, i) => (dataset.sort = isRegion ? sort : `${kind}/${i}`));
   const onclick = async () => {
     const [first] = controls;
     const drawn = map.spec && (map.plane.axis === "z" || (kind !== "polygon" && dimOf(spec) === 3));
     first.setCustomValidity(drawn ? "" : `To draw this ${kind}, show a map of x and y.`);
     if (!drawn) return (first.reportValidity(), first.setCustomValidity(""));
-    for (const control of controls) if (!UNFINISHED.test(control.value)) control.dataset.before = control.value;
+    for (const { value, dataset } of controls)
+      if (!UNFINISHED.test(value)) replaced.set(dataset.sort, (dataset.before = value));
     const drawing = map.gestures.draw(kind);
     fill(controls.map(() => `unfinished ${kind}`));
     button.ariaPressed = true;
     const { points, escaped } = await drawing;
     button.ariaPressed = map.gestures.drawing === kind && !points && !escaped;
     if (points) fill(toTexts(points));
-    else if (escaped) fill(controls.map(({ dataset }) => dataset.before ?? ""));
     return Boolean(points);
   };
   const fill = (texts) => {
     controls.forEach((control, i) => (control.value = texts[i]));
     for (const control of controls) control.dispatchEvent(new Event("input", { bubbles: true }));
   };
-  const button = make("button", { type: "button", title: `Draw a ${kind} on the map`, onclick }, BUTTONS[kind]);
+  const label = isRegion || kind === "point" ? BUTTONS[kind] : "Draw";
+  const button = make("button", { type: "button", title: `Draw a ${kind} on the map`, onclick }, label);
   button.dataset.draws = kind;
   for (const control of controls)
     control.addEventListener(
@@ -184,6 +199,7 @@ function drawable(name, { control, read }, param, context) {
     point: ([point]) => map.plane.point(spec, point).join(", "),
     box: (points) => map.plane.box(spec, points.flat()).join(", "),
     polygon: (points) => encode({ type: "Polygon", coordinates: [[...points, points[0]]], ...system() }),
+    line: (points) => encode({ type: "LineString", coordinates: points, ...system() }),
   };
   const button = (kind) => drawButton(kind, [control], (points) => [toText[kind](points)], context);
   const shapes = (plane) => {
@@ -197,7 +213,8 @@ function drawable(name, { control, read }, param, context) {
   if (param.type === "point") return { control, read, shapes, extras: [button("point")] };
   const names = make("datalist", { id: `regions-${name}` }, ...Object.keys(spec.regions).map((it) => new Option(it)));
   control.setAttribute("list", names.id);
-  return { control, read, shapes, extras: [button("box"), button("polygon"), names] };
+  const kinds = ["box", "polygon", ...(context.takesLine ? ["line"] : [])];
+  return { control, read, shapes, extras: [...kinds.map(button), names] };
 }
 
 /** A flat region reaches through the whole height of the map's `domain`. */

@@ -3,8 +3,8 @@
 // Its buttons only fill in the form, so that every command is seen before it is sent.
 
 import { byId, make, say } from "./dom.js";
+import { AHEAD, fate, isAhead, mayEnd, partWords } from "./entries.js";
 import { clip, count, quantity } from "./format.js";
-import { AHEAD, fate, isAhead, partWords } from "./history.js";
 import { hasSeries, isRecordedMap, orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { poll } from "./poll.js";
@@ -73,7 +73,7 @@ export class Kept {
 
   #show() {
     const wanted = byId("kept-filter").value.toLowerCase();
-    const orders = this.#orders.filter(({ name }) => name.toLowerCase().includes(wanted));
+    const orders = this.#orders.filter(({ name, user }) => `${name}\n${user}`.toLowerCase().includes(wanted));
     const rows = orders.slice(0, ROWS_MAX).map((order) => this.#row(order));
     if (orders.length > ROWS_MAX) rows.push(make("li", { className: "quiet" }, `and ${orders.length - ROWS_MAX} more`));
     const shown = rows.map((row) => row.title + row.textContent).join();
@@ -99,9 +99,12 @@ export class Kept {
       make("span", { className: "kind" }, NOUNS[kind]),
       make("button", { className: "link name", onclick: () => this.#reveal(order) }, name),
       make("span", { className: "quiet words" }, words.replace(`${args.object}.`, "")),
+      make("span", { className: "user" }, user),
       order.isForgotten
         ? make("span", { className: "quiet" }, "forgotten")
-        : make("button", { className: "link steering", onclick: forget, ariaLabel: `Forget ${name}` }, "Forget…"),
+        : mayEnd(this.link.session, user)
+          ? make("button", { className: "link steering", onclick: forget, ariaLabel: `Forget ${name}` }, "Forget…")
+          : "",
     );
     const isStopped = (alarm ?? order).stopped_step != null;
     const tone = alarm?.fired || isStopped ? "bad" : alarm?.steps_missed ? "warn" : "good";

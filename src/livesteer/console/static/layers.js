@@ -12,6 +12,7 @@ export class Layers {
   #control = new FieldChoice(byId("field"), byId("expression"));
   #spec = null;
   #offered = "";
+  #lastFields = new Map(); // what was shown of each object, by its name
 
   constructor(onChange) {
     byId("field").onchange = byId("expression").onchange = () => {
@@ -41,8 +42,10 @@ export class Layers {
     const kept = tracks.length ? [make("optgroup", { label: "Over time" }, ...tracks.flatMap(optionsOf))] : [];
     const isBeingTyped = this.#control.isTyped && old?.name === spec?.name;
     this.#control.offer([...names.map((name) => new Option(name, name)), ...kept], fields);
+    if (old && !before.track) this.#lastFields.set(old.name, before.field);
+    const returnsTo = old?.name !== spec?.name && this.#lastFields.get(spec?.name);
     const isLost = old?.name !== spec?.name || Object.hasOwn(old?.fields ?? {}, before.field);
-    const field = isLost && !fields.includes(before.field) ? "" : before.field;
+    const field = returnsTo || (isLost && !fields.includes(before.field) ? "" : before.field);
     const track = tracks.find(({ index }) => index === before.track?.index);
     if (isBeingTyped && (before.track ? track : field === before.field)) return false;
     this.choose({ field, track: track?.id, isWhen: before.isWhen });

@@ -14,9 +14,9 @@ const SIGNED_OUT = "You have signed out.";
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export class Failure extends Error {
-  constructor({ code, message, final = false, retry_after_s = null }) {
+  constructor({ code, message, final = false, retry_after_s = null, entries = [] }) {
     super(message);
-    Object.assign(this, { code, final, retryMs: 1000 * (retry_after_s ?? 0.5) });
+    Object.assign(this, { code, final, entries, retryMs: 1000 * (retry_after_s ?? 0.5) });
   }
 }
 

@@ -1,6 +1,7 @@
 // Joining the panels to one connection.
 
 import { checkAddress, keepAddress, viewInAddress } from "./address.js";
+import { declare } from "./entries.js";
 import { offerGis } from "./gis.js";
 import { showConnected, showState, showStatus } from "./health.js";
 import { History } from "./history.js";
@@ -24,13 +25,14 @@ const plots = new Plots(link, map);
 const steer = new Steer(link, map, () => (status.wake(), map.poller.wake()));
 const log = new History(link, map, (index) => steer.open(null, "run/cancel", { index }));
 const kept = new Kept(link, map, plots, steer);
-const showPausing = offerPausing(steer);
+const showPausing = offerPausing(link, steer);
 let declared = [];
 let listed = { version: "", orders: [] };
 let awaitedView = viewInAddress(); // until the run's objects are known
 let countedAt = -Infinity;
 
 offerGis(link, map);
+log.onMarks = (commands) => plots.mark(commands);
 plots.onRecord = (object, view, texts) => steer.open(object, `record/${view}`, texts);
 
 const showSilence = () => link.up && (showState("not answering"), link.noteSilence(true));
@@ -46,13 +48,8 @@ async function readStatus() {
   if (connected) countedAt = performance.now();
   if (answer.connected) showConnected(answer.connected);
   if (link.ownApplied > listed.applied) catalogue.wake();
-  records.wake();
+  log.poller.wake();
 }
-
-// The log may hang by itself, and must not hold up the status.
-const records = poll(link, 3000, async () => {
-  if (link.status) await log.follow(link.status, declared[0]?.time_unit);
-});
 
 const catalogue = poll(link, 3000, async () => {
   if (!link.status) return 0;
@@ -68,6 +65,8 @@ const catalogue = poll(link, 3000, async () => {
     map.setObjects(objects, fresh.orders);
     if (view) checkAddress(view, link.session.run_id, fresh.orders);
     if (view) map.show(view);
+    declare(objects);
+    log.setObjects(objects);
     steer.setObjects(objects);
     kept.setObjects(objects, fresh.orders);
     await plots.setObjects(objects, fresh.orders, view?.plots);

@@ -4,13 +4,14 @@
 import { Camera } from "./camera.js";
 import * as caption from "./caption.js";
 import { PALETTES, Scale } from "./colours.js";
+import { trace } from "./contours.js";
 import { byId, offer, say, surface } from "./dom.js";
 import { digitsFor, quantity, sentences, shortfall, withUnit } from "./format.js";
 import { Gestures } from "./gestures.js";
 import { Layers } from "./layers.js";
 import { newestDefinition } from "./orders.js";
 import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
-import { Plane, dimOf, placeOf, refinement } from "./plane.js";
+import { Plane, dimOf, hasLines, placeOf, refinement } from "./plane.js";
 import { poll } from "./poll.js";
 import { tableOf } from "./results.js";
 import { noted, saveButtons, stamped, totalIfCut } from "./save.js";
@@ -55,6 +56,7 @@ export class MapView {
   camera = new Camera();
   spec = null;
   annotators = []; // functions from the plane to the shapes to draw in it
+  levels = []; // of the contours that are drawn
   onPick = () => {};
   onScene = () => {};
   #objects = [];
@@ -140,6 +142,21 @@ export class MapView {
     return this.#scene?.key ? this.#scene.main.reply : null;
   }
 
+  /** The reply that the picture is from, and what it lacks. */
+  get reply() {
+    return this.#scene?.main.reply ?? null;
+  }
+
+  get shortfall() {
+    return this.#scene ? problemOf(this.#scene) : "";
+  }
+
+  drawContours(levels) {
+    this.levels = levels;
+    this.#recolour();
+    this.poller.wake();
+  }
+
   /** What is shown, as the address holds it. */
   get view() {
     const { camera, timeline, spec } = this;
@@ -154,6 +171,7 @@ export class MapView {
       ...(!camera.isHome && { x, y, zoom: Number(camera.zoom.toPrecision(5)) }),
       ...{ low: byId("low").value, high: byId("high").value, palette: changed("palette", this.#usualPalette) },
       ...{ outlines: changed("outlines", "level"), bare: !byId("marks").checked, stretch: camera.isStretched },
+      contours: this.levels.join(),
     };
   }
 
@@ -176,6 +194,7 @@ export class MapView {
     ["palette", "outlines"].forEach(set);
     this.timeline.seek(view.record, view.step);
     for (const id of ["low", "high"]) byId(id).value = view[id] ?? "";
+    this.levels = view.contours ?? [];
     if (["x", "y", "zoom"].every((name) => name in view)) camera.look([view.x, view.y], view.zoom);
     this.canvas.scrollIntoView({ block: "nearest" });
   }
@@ -194,6 +213,7 @@ export class MapView {
     byId("outlining").hidden = !spec?.traits.boxes;
     byId("profile").hidden = byId("open-gis").hidden = !spec?.traits.windows;
     byId("discharge").hidden = !spec?.views.flux?.params.start || dimOf(spec) !== 2;
+    byId("levee").hidden = !spec?.commands.write?.stock || !hasLines(spec);
     byId("marking").hidden = !this.#objects.some((other) => other !== spec && other.traits.roams);
     if (isOtherLayer || spec?.name !== old?.name || spec?.incarnation !== old?.incarnation) this.#changeField();
     if (spec && gridOf(spec) !== gridOf(old ?? {})) this.#cut();
@@ -209,6 +229,7 @@ export class MapView {
     byId("axis").disabled = Boolean(axis);
     if (axis && axis !== byId("axis").value) ((byId("axis").value = axis), this.#cut());
     byId("low").value = byId("high").value = "";
+    this.levels = [];
     const usual = this.layers.choice.field === "depth" && !this.layers.choice.isWhen ? "water" : "viridis";
     if (byId("palette").value === this.#usualPalette) byId("palette").value = usual;
     this.#usualPalette = usual;
@@ -267,7 +288,9 @@ export class MapView {
   }
 
   get #key() {
-    return caption.key(this.#scene, byId("outlines").value, this.scale);
+    const contours =
+      this.#scene.window && this.levels.length ? [{ text: `contours at ${this.levels.join(", ")}` }] : [];
+    return [...caption.key(this.#scene, byId("outlines").value, this.scale), ...contours];
   }
 
   #refetch() {
@@ -277,6 +300,7 @@ export class MapView {
   }
 
   #hold(held) {
+    if (held && this.past) this.timeline.stopAt(this.past.step);
     byId("hold").ariaPressed = this.#held = held;
     this.#lacksBackdrop = held && !this.isStored && !this.camera.isHome;
     this.poller.wake();
@@ -289,7 +313,7 @@ export class MapView {
     const [revision, started] = [this.#revision, performance.now()];
     const others = this.#objects.filter((other) => other !== spec && other.traits.roams && plane.suits(other));
     const isInUse = wasHeld || byId("viewer").matches(":hover, :has(:focus-visible)");
-    const watched = this.#scene?.window && !this.#scene.isStored && !this.#idle && !isInUse;
+    const watched = this.#scene?.window && !this.#scene.isStored && !this.#idle && !isInUse && !this.levels.length;
     let scene = await fetchScene(feed, {
       spec,
       plane,
@@ -342,7 +366,8 @@ export class MapView {
     const { main, window, backdrop } = this.#scene;
     const scale = main.values && new Scale(byId("palette").value, ...colourLimits(), main.values, main.mask);
     const pictureOf = (layer) => layer && scale.picture(layer.value, layer.mask, layer.unreachable);
-    this.#colours = { scale, picture: pictureOf(window), backdrop: pictureOf(backdrop) };
+    const contours = window && this.levels.length ? trace(window, this.levels) : [];
+    this.#colours = { scale, picture: pictureOf(window), backdrop: pictureOf(backdrop), contours };
     byId("key").replaceChildren(...this.#key.map(caption.keyElement));
     this.redraw();
   }

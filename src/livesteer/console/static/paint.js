@@ -6,7 +6,7 @@ import { clip, ticks, withUnit } from "./format.js";
 const LABELS_MAX = 40;
 const BAR_PIXELS_MIN = 150;
 
-export function paintScene(pen, camera, scene, { scale, picture, backdrop }, outlines) {
+export function paintScene(pen, camera, scene, { scale, picture, backdrop, contours }, outlines) {
   if (!pen.canvas.width || !pen.canvas.height) return; // It is hidden, and can make no pattern.
   pen.fillStyle = `rgb(${GROUND})`;
   pen.fillRect(...camera.rectangle(camera.visible));
@@ -18,9 +18,25 @@ export function paintScene(pen, camera, scene, { scale, picture, backdrop }, out
     pen.drawImage(picture, ...place);
   }
   if (scene.patches) paintPatches(pen, camera, scene.patches.list, outlines, !scene.window);
+  paintContours(pen, camera, contours ?? []);
   // A flat mesh's mask says exactly what is missing. Elsewhere, all that is known is a box around it.
   if (!scene.window || scene.spec.nested) for (const gap of scene.main.reply.missing) paintGap(pen, camera, scene, gap);
   for (const points of scene.pointSets) paintPoints(pen, camera, points, scale);
+}
+
+/** Each level's label is at another part of its line, so that those of close lines don't meet. */
+function paintContours(pen, camera, contours) {
+  const path = new Path2D();
+  for (const [from, to] of contours.flatMap(({ segments }) => segments)) {
+    path.moveTo(...camera.toScreen(from));
+    path.lineTo(...camera.toScreen(to));
+  }
+  Object.assign(pen, { strokeStyle: "#ffffffa0", lineWidth: 2.5 }).stroke(path);
+  Object.assign(pen, { strokeStyle: INK, lineWidth: 1 }).stroke(path);
+  contours.forEach(({ text, segments }, i) => {
+    const [at] = segments[Math.floor(((i + 0.5) / contours.length) * segments.length)];
+    label(pen, text, ...camera.toScreen(at));
+  });
 }
 
 function hatch(pen, place, ground) {
@@ -85,17 +101,17 @@ function label(pen, text, x, y, halo = INK) {
   pen.fillText(text, x, y);
 }
 
-/** Shapes are {points, closed, colour, text, radius}, flat. One point is drawn as a ring. */
+/** Shapes are {points, closed, colour, text, radius, width}, flat. One point is drawn as a ring. */
 export function paintShapes(pen, camera, shapes) {
-  for (const { points, closed, text, radius = 8, colour = "#ff3b30" } of shapes) {
+  for (const { points, closed, text, radius = 8, width = 2, colour = "#ff3b30" } of shapes) {
     const path = new Path2D();
     const pixels = points.map((point) => camera.toScreen(point));
     if (pixels.length === 1) path.arc(...pixels[0], radius, 0, 2 * Math.PI);
     else for (const pixel of pixels) path.lineTo(...pixel);
     if (closed) path.closePath();
     for (const [strokeStyle, lineWidth] of [
-      ["white", 4],
-      [colour, 2],
+      ["white", width + 2],
+      [colour, width],
     ])
       Object.assign(pen, { strokeStyle, lineWidth }).stroke(path);
     if (text) labelBeside(pen, camera, text, pixels[0]);

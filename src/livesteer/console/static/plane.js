@@ -4,6 +4,9 @@ const AXES = { z: [0, 1, 2], y: [0, 2, 1], x: [1, 2, 0] }; // across, up, throug
 
 export const dimOf = (spec) => spec.domain.length / 2;
 
+/** Whether its fields can be written along a line. */
+export const hasLines = (spec) => spec.traits.boxes && dimOf(spec) === 2 && !spec.is_row;
+
 /** How many of a level's cells lie along one of level 0. */
 export const refinement = ({ ratio }, level, axis) =>
   Array.isArray(ratio) ? ratio.slice(0, level).reduce((all, each) => all * (each[axis] ?? each), 1) : ratio ** level;

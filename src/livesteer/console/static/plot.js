@@ -13,6 +13,7 @@ export class Plot {
   #pointer = null;
   #picked = null;
   #past = null; // the reply of the recorded map that is shown
+  #commands = [];
   #isRead = false;
   #failure = ""; // of the last update
   #paintAgainAt = 0; // A long series is painted less often than it is read.
@@ -85,6 +86,12 @@ export class Plot {
     this.heading.title = sentences(curve.name, curve.subject);
   }
 
+  /** Each command is {step, time, text, isPointed}. */
+  mark(commands) {
+    this.#commands = commands;
+    this.#paint();
+  }
+
   close() {
     this.poller.stop();
     this.watcher.disconnect();
@@ -116,7 +123,8 @@ export class Plot {
 
   get #series() {
     const { pairs, across, gaps, reply, unit = reply?.result.unit } = this.curve;
-    return { pairs, across, gaps, unit, colour: this.colour, mark: this.#past?.[across.name] };
+    const events = this.#commands.map((command) => ({ ...command, place: command[across.name] ?? NaN }));
+    return { pairs, across, gaps, unit, events, colour: this.colour, mark: this.#past?.[across.name] };
   }
 
   #paint() {

@@ -27,6 +27,7 @@ export class Plots {
   #orders = [];
   #gauges = []; // the places of recorded probes, as {spec, order, column, at}
   #begun = false;
+  #commands = []; // those of the history that are marked
   #fired = new Set(); // the indices of alarms
 
   constructor(link, map) {
@@ -59,6 +60,12 @@ export class Plots {
     const first = sources?.map((source) => this.#checked(source)) ?? (await this.#firstGauges());
     this.#begun = Boolean(sources) || first.length > 0;
     for (const source of first.filter(Boolean)) this.add(source);
+  }
+
+  mark(commands) {
+    if (encode(commands) === encode(this.#commands)) return;
+    this.#commands = commands;
+    for (const plot of this.#plots) plot.mark(commands);
   }
 
   setFired(indices) {
@@ -154,6 +161,7 @@ export class Plots {
     const colour = COLOURS.find((each) => !this.#plots.some((plot) => plot.colour === each));
     const plot = new Plot(this.link, this.map, curve, colour, () => this.#remove(plot), this.onRecord);
     this.#plots.push(plot);
+    plot.mark(this.#commands);
     this.#followOrders();
     byId("plots").append(plot.element);
     byId("plots").scrollLeft = byId("plots").scrollWidth;

@@ -121,7 +121,12 @@ export class Recorded {
     rows.sort(([a], [b]) => a - b);
     const place = this.places.length > 1 ? ` at ${this.places[series.column].join(" ")}` : "";
     const headings = ["step", withUnit("time", this.spec.time_unit), withUnit(this.#label + place, this.unit)];
-    this.table = { headings, length: rows.length, row: (i) => rows[i] };
+    const { args } = this.order.args;
+    const where = Object.entries({ line: args.start && args.end && pathOf(args), region: args.region }).filter(
+      ([, it]) => it,
+    );
+    headings.push(...where.map(([name]) => name));
+    this.table = { headings, length: rows.length, row: (i) => [...rows[i], ...where.map(([, it]) => it)] };
   }
 
   paths() {

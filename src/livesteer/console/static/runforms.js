@@ -125,6 +125,9 @@ export class RunForm {
     const own = this.#own.read();
     for (const name of ["every", "every_time"])
       if (own[name] <= 0) throw new Error(`${name} must be above 0, or blank`);
+    for (const [name, value] of Object.entries(own))
+      if (this.declared.params[name].type === "int" && Number(value) % 1)
+        throw new Error(`${name} must be a whole number, not ${value}`);
     if (["forget", "cancel", "pause"].includes(command)) return { object: "", command, args: own };
     const call = { object: "", incarnation: spec.incarnation, command, args: { object: spec.name, ...own } };
     if (command === "follow") return { ...call, ...forcingOf(call.args) };

@@ -56,13 +56,17 @@ function csv({ headings, length, row }) {
   return new Blob([line(headings), ...Array.from({ length }, (_, i) => line(row(i)))], { type: "text/csv" });
 }
 
+/** A user's text, with an apostrophe if a spreadsheet would take it for a formula, a number, a date or a truth value. */
+export const asText = (text) =>
+  /^\s*([=+\-@]|[\d\s.,:/%$()e+-]*\d[\s.%)]*$|(true|false)\s*$)/i.test(text ?? "") ? `'${text}` : text;
+
 /** Numbers keep every digit. Text that a spreadsheet would run as a formula gets an apostrophe. */
 function cell(value) {
   if (value === null || value === undefined) return "";
   if (typeof value === "object") value = encode(value);
   if (typeof value !== "string" || value === "-Infinity") return String(value);
   const text = /^[=+\-@\t\r]/.test(value) ? `'${value}` : value;
-  return /[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+  return /[",;\t\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
 }
 
 /**

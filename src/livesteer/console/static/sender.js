@@ -6,8 +6,9 @@
 //
 // The tab's own storage names its command, so that a reload or a duplicate of the tab carries on.
 
+import { conflictWords } from "./conflict.js";
+import { fate } from "./entries.js";
 import { brief } from "./format.js";
-import { fate } from "./history.js";
 import { Failure, sleep } from "./link.js";
 import * as outbox from "./outbox.js";
 import { encode, encodeMessage, parse, randomName } from "./wire.js";
@@ -67,8 +68,8 @@ export class Sender {
   }
 
   /**
-   * Resolves to whether the command was logged. Throws if it is not even tried. `call` is part of a Submit. A forcing
-   * also has `readFile`, which resolves to its record's `file`.
+   * Resolves to null once the command is logged, or else to the error. Throws if it is not even tried. `call` is part
+   * of a Submit. A forcing also has `readFile`, which resolves to its record's `file`.
    */
   async send({ readFile, ...call }, timeUnit, begun = this.on.begun) {
     if (this.busy) throw new Error("Not sent: an earlier command is still being sent");
@@ -93,6 +94,7 @@ export class Sender {
 
   /** Asks the log to refuse the command, unless it already has it. */
   async withdraw() {
+    if (this.link.isSignedOut && !confirm(`Withdraw ${this.delayed}, which ${this.#unsent?.user} sent?`)) return;
     if (this.#unsent) await outbox.withdraw(this.#unsent.request.client, "pressed");
     this.#interrupt();
     this.on.changed();
@@ -127,10 +129,10 @@ export class Sender {
           ? tell(`Too late to withdraw: ${text}`, "bad", isLast)
           : tell(text, tone, isLast);
       this.#follow(index, unsent, tellFate).catch((error) => tellFate(`#${index}: ${error.message}`, "bad", true));
-      return true;
+      return null;
     } catch (error) {
-      tell(error.message, "bad", true);
-      return false;
+      tell(error.code === "conflict" ? conflictWords(error) : error.message, "bad", true);
+      return error;
     } finally {
       clearTimeout(delaying);
       sessionStorage.removeItem(STORED);

@@ -5,6 +5,8 @@ import { byId, make, panels, say } from "./dom.js";
 import { showState } from "./health.js";
 import { secretIn } from "./login.js";
 
+const UNREACHED = "The gateway can't be reached. The page signs in as soon as it can.";
+
 /** `mayLeave` resolves to whether signing out goes ahead. */
 export function offerSignIn(link, mayLeave) {
   /** The secret leaves the address, where it would be bookmarked or shown on a shared screen. */
@@ -37,6 +39,7 @@ export function offerSignIn(link, mayLeave) {
     byId("login-problem").textContent = reason;
     askOtherTabs();
   });
+  link.addEventListener("down", () => link.isSignedOut && say(byId("connecting"), UNREACHED, "warn"));
   addEventListener("hashchange", () => (secretIn(location.hash) === null ? location.reload() : openAddress()));
   addEventListener("blur", () => (chosen = null));
   byId("sign-out").onclick = async () => (await mayLeave()) && link.signOut();
@@ -52,6 +55,7 @@ export function offerSignIn(link, mayLeave) {
 }
 
 function show(session) {
+  say(byId("connecting"), "");
   byId("user").textContent = !session ? "" : session.can_steer ? session.user : `${session.user} (watching)`;
   document.body.classList.toggle("watching", !session?.can_steer);
   document.body.classList.toggle("signed-out", !session);

@@ -1,6 +1,7 @@
 // The panel that sends any declared command, or asks any view. Only the user changes what it would send.
 
 import { Answer } from "./answer.js";
+import { Conflicts } from "./conflict.js";
 import { byId, make, say } from "./dom.js";
 import { Fates } from "./fates.js";
 import { Form, viewKey } from "./form.js";
@@ -22,9 +23,10 @@ export class Steer {
   #built = ""; // the declaration that the form was made from
   #turn = 0; // An answer is shown only if nothing has been changed or asked since its question.
   #paused = false;
+  #values = null; // the reply whose values the form shows
 
   constructor(link, map, onApplied) {
-    Object.assign(this, { link, map, answer: new Answer(map) });
+    Object.assign(this, { link, map, answer: new Answer(map), conflicts: new Conflicts(link, map) });
     this.sender = new Sender(link, {
       begun: (name) => this.#fates.begin(name),
       noted: (text) => this.#fates.note(text),
@@ -33,15 +35,18 @@ export class Steer {
     });
     link.addEventListener("resumed", () => byId("fate").className === "bad" && this.#fates.forgetOwn());
     for (const type of ["up", "refused"]) link.addEventListener(type, () => this.#enable());
-    byId("target").onchange = () => (this.#offerActions(), this.#build());
-    byId("action").onchange = () => this.#build();
-    byId("arguments").oninput = () => this.#edited();
+    byId("target").onchange = () => (this.#offerActions(), this.#choose());
+    byId("action").onchange = () => this.#choose();
+    byId("arguments").oninput = () => (this.#begin(), this.#edited());
+    byId("arguments").addEventListener("focusin", () => this.#begin());
+    byId("override").onclick = () => this.#submit({ override: true });
     byId("steer").onsubmit = (event) => (event.preventDefault(), this.#submit());
     byId("steer").onkeydown = (event) => void (event.repeat && event.key === "Enter" && event.preventDefault());
     byId("send").onclick = (event) => void (event.detail > 1 && this.#form?.isCommand && event.preventDefault());
     byId("withdraw").onclick = () => this.sender.withdraw();
-    byId("last-kept").onclick = () => this.#submit(true);
+    byId("last-kept").onclick = () => this.#submit({ lastKept: true });
     byId("discharge").onclick = () => this.#measureDischarge();
+    byId("levee").onclick = () => this.#drawLevee();
     map.annotators.push((plane) => this.#form?.shapes(plane) ?? []);
     this.poller = poll(link, 1000, () => this.#showValues());
   }
@@ -69,7 +74,7 @@ export class Steer {
     if (object || !this.#spec) byId("target").value = object ?? this.#objects[0]?.name;
     this.#offerActions();
     byId("action").value = action;
-    this.#build(new Map(Object.entries(texts).map(([name, text]) => [name, String(text)])));
+    this.#choose(new Map(Object.entries(texts).map(([name, text]) => [name, String(text)])));
     this.#form?.remember(Object.keys(texts));
     this.#edited();
     byId("steer").scrollIntoView({ block: "nearest" });
@@ -110,6 +115,12 @@ export class Steer {
     if ((await this.draw("line")) && form === this.#form) this.#submit();
   }
 
+  #drawLevee() {
+    const { name, fields } = this.map.spec;
+    this.open(name, "commands/write", { how: "max", ...(Object.hasOwn(fields, "bed") && { field: "bed" }) });
+    this.draw("line")?.then((isDrawn) => isDrawn && byId("arguments").querySelector("[name=value]")?.focus());
+  }
+
   get #spec() {
     return this.#objects.find((spec) => spec.name === byId("target").value);
   }
@@ -142,12 +153,25 @@ export class Steer {
     return kind ? new RunForm(...given, this.#objects) : null;
   }
 
+  /** The user has chosen another form. */
+  #choose(texts = null) {
+    this.#values = null;
+    this.conflicts.reset();
+    this.#build(texts);
+  }
+
+  #begin() {
+    const form = this.#form;
+    this.conflicts.begin(form?.keeps ? this.#values : form?.spec.traits.spatial ? this.map.reply : null);
+  }
+
   #build(texts = null) {
     const form = (this.#form = this.#newForm());
     if (form && texts) form.texts = texts;
     byId("arguments").replaceChildren(...(form?.rows ?? []));
     byId("doc").textContent = (form?.declared.doc ?? "").split("\n\n")[0].replaceAll("`", "");
     byId("send").textContent = form?.isCommand ? "Send" : "Ask";
+    byId("note").hidden = !form?.isCommand;
     this.map.gestures.cancel();
     this.#edited(Boolean(texts) || !this.#turn);
     this.#enable();
@@ -158,7 +182,7 @@ export class Steer {
   #edited(keepsFate = false) {
     this.#turn++;
     this.answer.clear();
-    byId("last-kept").hidden = true;
+    byId("last-kept").hidden = byId("override").hidden = true;
     if (this.#forbidden) this.#fates.say("Your token may only watch.", "quiet");
     else if (!keepsFate) this.#fates.say("");
     const everywhere = this.#spec?.traits.roams ? `every ${this.#spec.traits.item}` : "the whole domain";
@@ -172,9 +196,9 @@ export class Steer {
 
   #enable() {
     const held = this.#form?.isCommand && (this.sender.busy || this.#paused);
-    byId("arguments").disabled = this.#forbidden;
+    byId("arguments").disabled = byId("note").disabled = this.#forbidden;
     byId("action").disabled = !this.#spec;
-    byId("send").disabled = !this.#form || !this.#spec || this.#forbidden || held;
+    byId("send").disabled = byId("override").disabled = !this.#form || !this.#spec || this.#forbidden || held;
     const { delayed, isWithdrawn } = this.sender;
     const signedOut = isWithdrawn
       ? " It won't be sent again, but the log may have it. Sign in here again to find out."
@@ -186,16 +210,19 @@ export class Steer {
 
   async #showValues() {
     const form = this.#form;
-    if (form?.keeps) form.showValues((await this.link.query(form.spec.name, "values")).result.value ?? {});
+    if (!form?.keeps) return;
+    const reply = await this.link.query(form.spec.name, "values");
+    form.showValues(reply.result.value ?? {});
+    if (form === this.#form) this.#values = reply;
   }
 
-  async #submit(lastKept = false) {
+  async #submit({ lastKept = false, override = false } = {}) {
     if (byId("send").disabled) return;
     const [form, turn] = [this.#form, ++this.#turn];
     this.answer.clear();
     byId("last-kept").hidden = true;
     try {
-      await (form.isCommand ? this.#command(form) : this.#ask(form, form.read(), turn, lastKept));
+      await (form.isCommand ? this.#command(form, override) : this.#ask(form, form.read(), turn, lastKept));
     } catch (error) {
       const mayBeStopped = ["rank_died", "unavailable", "ended"].includes(error.code) && this.link.up;
       if (turn === this.#turn) byId("last-kept").hidden = form.isCommand || lastKept || !mayBeStopped;
@@ -203,11 +230,22 @@ export class Steer {
     }
   }
 
-  async #command(form) {
-    const [{ texts }, call] = [form, form.call()];
+  async #command(form, override) {
+    this.#begin();
+    const [{ texts }, note, { conflicts }] = [form, byId("note").value, this];
+    const call = { ...form.call(), ...conflicts.guard, note, override };
+    conflicts.hide();
     this.#paused = true;
     setTimeout(() => ((this.#paused = false), this.#enable()), PAUSE_MS);
-    if ((await this.sender.send(call, form.spec.time_unit)) && form.keeps) form.clear(texts);
+    const error = await this.sender.send(call, form.spec.time_unit);
+    const isEdited = `${[...form.texts]}` !== `${[...texts]}`; // Then the next command has been begun already.
+    if (!error && form.keeps) form.clear(texts);
+    if (!error && byId("note").value === note) byId("note").value = "";
+    if (form !== this.#form) return;
+    if (error?.code === "conflict") conflicts.show(error, form.spec.time_unit);
+    else if (!error && !isEdited) conflicts.reset();
+    else if (error?.message.startsWith("based_on")) conflicts.reset(); // A restore has dropped the basis.
+    this.map.redraw();
   }
 
   async #ask(form, args, turn, lastKept) {

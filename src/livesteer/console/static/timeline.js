@@ -82,6 +82,13 @@ export class Timeline {
     this.#show();
   }
 
+  /** While it plays, it is a frame ahead of the map. */
+  stopAt(step) {
+    if (!this.isPlaying) return;
+    [this.step, this.isPlaying] = [step, false];
+    this.#show();
+  }
+
   get #rows() {
     return this.#series?.rows ?? [];
   }

@@ -1,0 +1,38 @@
+# Several people at the console
+
+## The problem
+
+The log could refuse a command that overwrote unseen work, but the console never asked it to. It had no way to end another user's forcing, to leave a note or to draw a line.
+Its history was about two entries high, had no search, and stopped at the newest 100 commands.
+
+## What a form is based on
+
+Only the chosen option was built. The others were weighed on paper.
+
+| The basis | Result |
+|---|---|
+| The newest reply at the press of Send | It protects nothing. The form asks for the values every second, and typed text hides the one that matters. So a change that came during the typing would count as seen |
+| The reply when the form was opened | A form stays open for hours while its user watches the values, so nearly every first command would conflict |
+| **The reply when the user first enters an input or starts a drawing** | Chosen. It also covers the moment between reading a value and the first key |
+
+After a conflict the basis moves to the last entry that was shown, and not to the present. So a second Send meets whatever came while the user was reading.
+A conflict with a forcing leaves the basis alone, since the log names only the forcing then, and an earlier write may be hidden behind it. If the forcing began after the basis, that costs one more press.
+
+The console's commands overlook their own user's writes. Otherwise the second of two tabs that waited through an outage would be refused, as would a second command on a held map. The price is that people who share a token aren't protected from each other.
+
+## The history
+
+Schedules and forcings can end with no change in the status, so the page must keep asking while there are any. A first version read the whole page of 100 entries at each status, for as long as a forcing ran.
+It now asks only for the short lists, and reads the page when they change. `ListActive` would give the same indices, but with every monitor beside them, and without the commands.
+
+## Contours
+
+The gateway already traces contours with contourpy, for GeoJSON. Drawing those would post about a megabyte for each frame of each tab, and they come back in longitudes and latitudes. So the page traces its own, by marching squares.
+While contours are drawn the map asks for exact samples, since the rounding that colours don't show would move a line at 5 cm beside a sea of 10 m.
+
+## Smaller faults
+
+One report asked that choosing another form during a drawing should keep the earlier region. But a form that silently falls back to an old region, or to none, [once reset a whole domain](console-intent.md).
+So the input still says `unfinished box`, and Esc now brings the earlier region back in the new form too.
+
+The tests are in `tests/console/test_together.py`.
