@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import re
 
 import pytest
@@ -261,3 +262,33 @@ def test_connect_says_that_the_gateway_is_down(cluster, page):
     Console(page).shows("#connecting", "can't be reached")
     cluster.release("gateway0")
     Console(page).drawn()
+
+
+def test_a_write_on_a_recorded_map_is_based_on_that_maps_step(ann, bob, page):
+    bob["water"].add("bed", 0.0, region=WEST).wait()
+    bob.record("maps", "water", "window", {"field": "depth", "shape": (4, 6)}).wait()
+    wait_until(lambda: int(page.get_attribute("#moment", "max") or 0) > 1)
+    later = bob["water"].add("bed", 0.0, region=WEST).wait().index
+    page.fill("#moment", "0")
+    ann.shows("#shown", "recorded")
+    ann.form("water", "set", field="bed", value=0, region="")
+    ann.send(re.compile(f"bob got there first, with #{later}$"))
+
+
+def test_a_records_csv_gives_its_line_or_region(ann, bob, page):
+    line = {"x": "depth * u", "y": "depth * v", "start": (4000, 3000), "end": (4000, 5000)}
+    bob.record("mouth", "water", "flux", line)
+    bob.record("deepest", "water", "max", {"field": "depth", "region": WEST}).wait()
+    for name, column, numbers in (("mouth", "line", [[4000, 3000], [4000, 5000]]), ("deepest", "region", [*WEST])):
+        ann.press(name)
+        ann.shows("figure:last-of-type time", "step")
+        assert json.loads(ann.table("figure:last-of-type")[0][column]) == numbers
+
+
+def test_the_contours_dialog_warns_of_a_missing_node(start_cluster, page):
+    cluster = start_cluster(ranks=2, saltmarsh=SALTMARSH)
+    console = Console(page).open(cluster)
+    cluster.hold("agent1")
+    console.shows("#map-problem", "Missing node1")
+    console.press("Contours")
+    console.shows("#gis-problem", "Missing node1")
