@@ -12,12 +12,12 @@ export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 export PIP_COMPILE := 0
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-quick test-install test-lowest test-torch lint native tools amrex warm bytecode clean
+.PHONY: demo test test-quick test-install test-lowest test-torch lint native tools amrex paraview warm bytecode clean
 
 demo: $(VENV)/.base native
 	exec $(VENV)/bin/livesteer demo $(DEMO)
 
-test: $(VENV)/.dev tools amrex warm bytecode
+test: $(VENV)/.dev tools amrex paraview warm bytecode
 	$(VENV)/bin/python -m pytest -n $(WORKERS) --dist worksteal --durations 10 $(TESTS)
 
 # For everyday use: the main path and the named races. It leaves out long seeded batches, browsers and most whole runs.
@@ -46,9 +46,12 @@ test-torch: $(VENV)/.dev native
 tools:
 	.ci/install-tools
 
-# Only `test` needs it. It does nothing without conda, and never fails.
+# Only `test` needs these. They do nothing without conda, and never fail. AMReX needs a later CMake than Debian's.
 amrex:
-	.ci/install-amrex
+	.ci/install-from-conda amrex 'amrex=24.09=nompi*' cmake=3.31
+
+paraview:
+	.ci/install-from-conda paraview paraview=5.11
 
 # Installing compiles the kernels. This does it again if their sources have changed.
 native: | $(VENV)/bin/pip
