@@ -29,10 +29,14 @@ PUBLIC = {
         "livesteer:connect": "",
         "livesteer.client.blocking:Run": "objects status set_budget query_all command_all schedule schedules cancel "
         "history outcome record series recorded alarm alarms tracked orders forget pause advance proceed "
-        "save checkpoints",
-        "livesteer.client.blocking:Object": "query subscribe command define track tracked follow tiles gather stream",
+        "save checkpoints kept",
+        "livesteer.client.blocking:Object": "query subscribe command define track tracked kept follow tiles gather "
+        "stream",
         "livesteer.client.blocking:Ticket": "index wait settle withdraw",
         "livesteer.client.reply:Reply": "mask to_xarray save contours",
+        "livesteer.client.kept:Kept": "query",
+        "livesteer:open": "",
+        "livesteer.ended:Ended": "close",
         "livesteer.client.past:Series": "to_xarray save",
         "livesteer.bulk:Gathered": "patch edges save to_xarray to_vtkhdf to_yt",
         "livesteer.bulk:open_gather": "",

@@ -14,7 +14,7 @@ ROOT = Path(__file__).resolve().parents[2]
 SOURCES = ROOT / "src"
 LIBRARIES = ("click", "contourpy", "msgspec", "numpy", "orjson", "psutil", "rich", "shapely")
 EXTRAS = ("crs", "geotiff", "netcdf", "vtk", "xarray", "yt", "zarr")
-LEFT_OUT = ("agent", "bmi", "console", "embed", "gateway", "launch", "rank", "station", "tree")
+LEFT_OUT = ("agent", "bmi", "console", "embed", "ended", "gateway", "launch", "rank", "station", "tree")
 
 
 class Requirements(MetadataHookInterface):

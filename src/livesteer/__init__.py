@@ -21,6 +21,7 @@ from livesteer.model.errors import (
 if TYPE_CHECKING:
     from livesteer import aio
     from livesteer.client import connect
+    from livesteer.ended import open as open
     from livesteer.model.region import Point, Region
     from livesteer.model.spec import Field, Param
     from livesteer.model.view import View
@@ -31,6 +32,7 @@ if TYPE_CHECKING:
 
 _HOMES = {
     "connect": "client",
+    "open": "ended",  # It is not in `__all__`, where it would hide the built-in.
     "Point": "model.region",
     "Region": "model.region",
     "Field": "model.spec",
@@ -75,6 +77,6 @@ def __getattr__(name: str) -> Any:
         return import_module("livesteer.aio")
     if name not in _HOMES:
         raise AttributeError(f"module 'livesteer' has no attribute {name!r}")
-    if _HOMES[name].startswith("rank."):
+    if _HOMES[name].startswith(("rank.", "ended")):
         import_module("livesteer.model.extras").require_full_install()
     return getattr(import_module(f"livesteer.{_HOMES[name]}"), name)

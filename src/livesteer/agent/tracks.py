@@ -15,18 +15,21 @@ from livesteer.wire import tree
 def read_band(folder: Path, frames: NodeFrames, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
     """It has only the snapshots that are of the step and the command that are asked for, if any are.
 
-    A gateway waits a while for the other ranks, unless it reads final snapshots, which may be of an earlier attempt.
+    A gateway waits a while for the other ranks, unless it reads an offered map, which may be of an earlier attempt.
     """
-    shares, attempt, track, is_final = [], args["attempt"], args["track"], args["reader"] == snapshot.FINAL
-    for rank in (
-        finals.files_in(folder).get((attempt, track), ()) if is_final else bits.members(bits.unpack(frames.ranks))
-    ):
+    shares, attempt, track, reader = [], args["attempt"], args["track"], args["reader"]
+    if is_offered := reader in (snapshot.FINAL, snapshot.INTERIM):
+        paths = finals.shares_of(folder, (attempt, track, *[args["step"]] * (reader == snapshot.INTERIM)))
+    else:
+        ranks = bits.members(bits.unpack(frames.ranks))
+        paths = {rank: snapshot.path_of(folder, attempt, rank, track, reader) for rank in ranks}
+    for rank, path in paths.items():
         with contextlib.suppress(FileNotFoundError):
-            account, part, _ = snapshot.read(snapshot.path_of(folder, attempt, rank, track, args["reader"]))
+            account, part, _ = snapshot.read(path)
             if args["step"] in (None, account.step) and args.get("index") in (None, account.index):
                 shares.append((account, part, 1 << rank))
     band = snapshot.merged(shares, args) if shares else None
-    return band, frames.ranks if is_final else band[2] if band else b""
+    return band, frames.ranks if is_offered else band[2] if band else b""
 
 
 def offer_finals(folder: Path, frames: NodeFrames, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:

@@ -13,7 +13,13 @@ import click
 
 from livesteer.cli import client_control, client_monitors, client_past, client_schedules
 from livesteer.cli.client_commands import Send, command_arguments, sending
-from livesteer.cli.client_options import connected, connection_options, last_kept_option, open_run, split_line
+from livesteer.cli.client_options import (
+    connected,
+    connection_options,
+    last_kept_option,
+    open_run_or_files,
+    split_line,
+)
 from livesteer.cli.client_replies import check_out, check_whole, out_option, partial_option, present
 from livesteer.cli.client_words import FreeCommand, as_call, parse_arguments
 from livesteer.model.errors import BadRequest, SteeringError, UsageError
@@ -175,7 +181,7 @@ def history(as_json: bool, after: int | None, limit: int, export: Path | None, d
         if filters:
             raise UsageError(f"--export copies the whole log, so it takes no --{min(filters)}")
         return _export(where["target"], export, data)
-    with open_run(**where) as run:
+    with open_run_or_files(**where) as run:
         if "region" in filters:
             from livesteer.model.spec import Param
 

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from livesteer.cli.client_commands import Send, sending
-from livesteer.cli.client_options import connected
+from livesteer.cli.client_options import connected_or_ended
 from livesteer.model.entries import PAUSE_S_DEFAULT
 
 if TYPE_CHECKING:
@@ -69,7 +69,7 @@ def save(run: Run) -> Send:
 
 
 @click.command()
-@connected
+@connected_or_ended
 def checkpoints(run: Run, as_json: bool) -> None:
     """List the solver's checkpoints."""
     from livesteer.cli import client_output as output

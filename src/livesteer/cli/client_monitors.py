@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from livesteer.cli.client_commands import Send, sending
-from livesteer.cli.client_options import connected, last_kept_option
+from livesteer.cli.client_options import connected, connected_or_ended, last_kept_option
 from livesteer.cli.client_past import order_option
 from livesteer.cli.client_replies import check_out, out_option, partial_option, present
 from livesteer.cli.client_words import FreeCommand, parse_arguments
@@ -55,6 +55,35 @@ def tracked(run: Run, as_json: bool, object: str, name: str, out: Path | None, a
     present(run.tracked(object, name, allow_partial=True, **how), allow_partial, out, as_json)
 
 
+@click.command(cls=FreeCommand)
+@click.argument("object")
+@click.argument("name")
+@click.argument("words", metavar="[VIEW [VALUE | NAME=VALUE]...]", nargs=-1, type=click.UNPROCESSED)
+@click.option("--at-step", type=int, help="The newest stored map at or before this step.")
+@click.option("--at-time", type=float, help="Or this model time.")
+@order_option
+@partial_option
+@last_kept_option
+@out_option
+@connected_or_ended
+def kept(
+    run: Run, as_json: bool, object: str, name: str, words: Any, out: Path | None, allow_partial: bool, **how: Any
+) -> None:
+    """Read the map of a track, or of a record of a window, or a built-in view of that map.
+
+    \b
+    livesteer kept water peak --at-time 440 --out peak.tif
+    livesteer kept water peak max region=town
+    livesteer kept water peak totals districts.geojson how=max by=name
+    """
+    from livesteer.client.kept import params_of
+
+    check_out(out)
+    args = parse_arguments(words[1:], params_of(words[0])) if words else {}
+    found = run.kept(object, name, allow_partial=True, **how)
+    present(found.query(words[0], **args) if words else found, allow_partial, out, as_json)
+
+
 @click.command()
 @click.option("--forgotten", is_flag=True, help="List those that have ended, and can still be read.")
 @connected
@@ -87,4 +116,4 @@ def forget(run: Run, name: str) -> Send:
     return partial(run.forget, name)
 
 
-COMMANDS = [track, tracked, orders, active, forget]
+COMMANDS = [track, tracked, kept, orders, active, forget]

@@ -6,19 +6,22 @@ import os
 import shlex
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from functools import wraps
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
-from livesteer.model.errors import BadRequest
+import livesteer
+from livesteer.model.errors import BadRequest, Unavailable
 
 if TYPE_CHECKING:
     from livesteer.client import Run
 
 CONNECT_S = 3.0  # unless --timeout is given: long enough for a gateway to restart, and soon says that none is there
 TIMEOUT_S = 10.0
+_SQLITE = b"SQLite format 3"  # Every backup begins so.
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, as the HTTP interface gives it.")
@@ -67,6 +70,35 @@ def connected(function: Callable[..., Any]) -> Callable[..., Any]:
             return function(run=run, **rest)
 
     return command
+
+
+def connected_or_ended(function: Callable[..., Any]) -> Callable[..., Any]:
+    """As `connected`, for a command that can also read a backup or a stopped run's folder."""
+
+    @connection_options
+    @wraps(function)
+    def command(target: str | None, token_file: Path | None, ca: Path | None, timeout: Any, **rest: Any) -> Any:
+        with open_run_or_files(target, token_file, ca, timeout) as run:
+            return function(run=run, **rest)
+
+    return command
+
+
+def open_run_or_files(target: str | None, token_file: Path | None, ca: Path | None, timeout: float | None) -> Any:
+    """The files are read if the target is a backup, or a folder whose run has stopped."""
+    path = Path(target or os.environ.get("LIVESTEER_CONNECTION") or os.environ.get("LIVESTEER_DIR") or "run")
+    if os.path.isfile(path):
+        with path.open("rb") as file:
+            if file.read(len(_SQLITE)) == _SQLITE:
+                return livesteer.open(path)
+    try:
+        return open_run(target, token_file, ca, timeout)
+    except Unavailable:
+        with suppress(BadRequest, ImportError):
+            ended = livesteer.open(path)
+            click.echo(f"No gateway answers, so this is read from the files in {path}.", err=True)
+            return ended
+        raise
 
 
 def open_run(target: str | None, token_file: Path | None, ca: Path | None, timeout: float | None) -> Run:

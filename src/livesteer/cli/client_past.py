@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from livesteer.cli.client_commands import Send, sending
-from livesteer.cli.client_options import connected
+from livesteer.cli.client_options import connected, connected_or_ended
 from livesteer.cli.client_replies import out_option, present
 from livesteer.cli.client_schedules import read_line
 from livesteer.cli.client_words import FreeCommand, parse_arguments
@@ -72,7 +72,7 @@ def alarm(run: Run, name: str, object: str, view: str, words: Any, **rest: Any) 
 @click.option("--until-step", type=int, help="The last.")
 @order_option
 @click.option("--out", type=_OUT, help="Write or replace a .csv or .nc.")
-@connected
+@connected_or_ended
 def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -> None:
     """Read a record's values over time."""
     from livesteer.cli import client_output as output
@@ -108,7 +108,7 @@ def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -
 @click.option("--at-time", type=float, help="Or this model time.")
 @order_option
 @out_option
-@connected
+@connected_or_ended
 def recorded(run: Run, as_json: bool, name: str, out: Path | None, **moment: Any) -> None:
     """Read one of a record's replies, by default the newest."""
     present(run.recorded(name, **moment), allow_partial=True, out=out, as_json=as_json)

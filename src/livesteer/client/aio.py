@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Itera
 from contextlib import suppress
 from functools import partial
 from random import Random, SystemRandom
-from typing import Any, Unpack
+from typing import TYPE_CHECKING, Any, Unpack
 
 import numpy as np
 
@@ -49,6 +49,9 @@ from livesteer.model.monitors import Monitor
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
 from livesteer.wire import api, blobs, codec, public
+
+if TYPE_CHECKING:
+    from livesteer.client.kept import Kept
 
 TIMEOUT_S = 10.0
 INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # A larger array is stored beside the log.
@@ -135,7 +138,7 @@ class Object(Declared):
         """Keep a statistic over time for each sample of a window.
 
         `how` is "max", "min", "first" or "duration". It also takes `min_level`, and a window's `region`, `shape`,
-        `axis` and `offset`.
+        `axis` and `offset`. With `keep_every` or `keep_every_time`, the map is also stored at each multiple of that.
         """
         return self.run.track(self.name, name, field, how, **options)
 
@@ -143,6 +146,11 @@ class Object(Declared):
     async def tracked(self, name: str, **options: Any) -> Reply:
         """A track as a window's reply, with `when`, `since_step` and `steps_missed`. `stride` thins its samples."""
         return await self.run.tracked(self.name, name, **options)
+
+    @unless_declared
+    async def kept(self, name: str, **options: Any) -> Kept:
+        """One map of a track, or of a record of a window, with the built-in views. It takes a run's `kept` options."""
+        return await self.run.kept(self.name, name, **options)
 
     @unless_declared
     async def tiles(
@@ -414,6 +422,28 @@ class Run:
             await tracks.read(self.session.request, specs, args, seconds(timeout, self.timeout), last_kept),
             allow_partial,
         )
+
+    async def kept(
+        self,
+        object: str,
+        name: str,
+        *,
+        at_step: int | None = None,
+        at_time: float | None = None,
+        order: int | None = None,
+        timeout: float | None = None,
+        allow_partial: bool = False,
+        last_kept: bool = False,
+    ) -> Kept:
+        """As an object's `kept`. `at_step` or `at_time` chooses the newest stored map at or before that."""
+        if object not in self.known:
+            await self.objects(timeout)
+        args = past.moment(name, at_step, at_time, order)
+        found = await tracks.kept(
+            self.session.request, self[object].spec, args, seconds(timeout, self.timeout), last_kept
+        )
+        whole(found, allow_partial)
+        return found
 
     async def tiles(
         self, object: str, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None

@@ -141,6 +141,8 @@ def _sendable(
         kind: str | None = param.type if param else None
         if param and kind == "region":
             args[name] = region(spec, value, param.unit)
+        elif is_builtin and (name, kind) == ("at", "point") and isinstance(value, Mapping):
+            args[name] = {key: _sendable(spec, params, {name: it}, True)[name] for key, it in value.items()}
         elif kind == "features":
             args[name] = _features(value, args.get("by"))
         elif type(value) is not str:

@@ -17,7 +17,7 @@ from functools import wraps
 from importlib import import_module
 from inspect import isawaitable, signature
 from queue import Empty, SimpleQueue
-from typing import Any, Concatenate, ParamSpec, TypeVar, Unpack
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar, Unpack
 
 from livesteer.client import aio, compound, past, ticket
 from livesteer.client.declared import Declared, no_such_object, unless_declared
@@ -29,6 +29,9 @@ from livesteer.model.entries import Outcome
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable, UsageError
 from livesteer.model.extras import IS_LIGHT
 from livesteer.wire import api
+
+if TYPE_CHECKING:
+    from livesteer.client.kept import Kept
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -239,7 +242,7 @@ class Object(Declared):
         """Keep a statistic over time for each sample of a window.
 
         `how` is "max", "min", "first" or "duration". It also takes `min_level`, and a window's `region`, `shape`,
-        `axis` and `offset`.
+        `axis` and `offset`. With `keep_every` or `keep_every_time`, the map is also stored at each multiple of that.
         """
         return Ticket(self._worker, self._worker.call(self._inner.track, name, field, how, **options))
 
@@ -247,6 +250,11 @@ class Object(Declared):
     def tracked(self, name: str, **options: Any) -> Reply:
         """A track as a window's reply, with `when`, `since_step` and `steps_missed`. `stride` thins its samples."""
         return self._worker.call(self._inner.tracked, name, **options)
+
+    @unless_declared
+    def kept(self, name: str, **options: Any) -> Kept:
+        """One map of a track, or of a record of a window, with the built-in views. It takes a run's `kept` options."""
+        return self._worker.call(self._inner.kept, name, **options)
 
     @unless_declared
     def tiles(self, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None) -> str:
@@ -462,6 +470,7 @@ class Run:
     alarms = _reading(aio.Run.alarms)
     series = _reading(aio.Run.series)
     recorded = _reading(aio.Run.recorded)
+    kept = _reading(aio.Run.kept)
     tiles = _reading(aio.Run.tiles)
     status = _reading(aio.Run.status)
     history = _reading(aio.Run.history)

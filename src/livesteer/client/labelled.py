@@ -9,11 +9,13 @@ from typing import Any, Protocol
 import numpy as np
 
 from livesteer.export import geotiff, netcdf
+from livesteer.export.fields import run_attrs
 from livesteer.export.files import PathLike
 from livesteer.export.raster import Raster, time_unit_of, with_gaps
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 from livesteer.model.spec import ObjectSpec
+from livesteer.views.sampling import spaced_along
 
 
 class ReplyLike(Protocol):
@@ -42,7 +44,7 @@ def to_xarray(reply: ReplyLike) -> Any:
         if key not in _LAYOUT_KEYS and isinstance(item, int | float | str)
     }
     attrs |= {"object": reply.spec.name, "view": reply.view, "attempt": reply.attempt, "complete": int(reply.complete)}
-    attrs |= {"step": reply.step, "time": reply.time}
+    attrs |= {"step": reply.step, "time": reply.time} | run_attrs(reply)
     when = {"step": reply.step, "time": ((), reply.time, time_unit_of(reply.spec, "units"))}
     if isinstance(result.get("value"), dict):
         return xarray.Dataset(_columns(reply), when, attrs)
@@ -70,13 +72,14 @@ def series_to_xarray(series: Any, newest: ReplyLike | None) -> Any:
     dims, coords = _coordinates(newest, values[-1]) if newest and values.ndim > 1 else ([], {})
     if series.ids is not None:
         dims, coords = ["id", *dims[1:]], {"id": series.ids}
-    elif series.columns:
+    elif series.columns and "point" not in dims:
         dims, coords = ["column"], {"column": list(series.columns)}
     elif "id" in dims:
         dims, coords = ["row", *dims[1:]], {}
     coords |= {"time": ("time", series.times, time_unit_of(newest.spec, "units") if newest else {})}
     coords |= {"step": ("time", series.steps)}
     attrs = ({"units": series.unit} if series.unit else {}) | {"attempt": series.attempt, "gaps": len(series.gaps)}
+    attrs |= run_attrs(series)
     values = with_gaps(series.name, values, mask) if mask.any() else values
     array = xarray.DataArray(values, coords, ["time", *dims], series.name, attrs)
     return netcdf.placed(array, newest.spec, _spacing(newest.result)) if newest else array
@@ -102,6 +105,7 @@ def _raster(reply: ReplyLike) -> Raster:
     values = {name: with_gaps(name, value, np.broadcast_to(result.get("mask", False), value.shape))}
     crs = reply.spec.crs if _axis(reply) == "z" else ""  # an upright plane is on no map
     facts = {"object": reply.spec.name, "step": reply.step, "time": reply.time, "complete": int(reply.complete)}
+    facts |= run_attrs(reply)
     facts |= time_unit_of(reply.spec) | {it: result[it] for it in ("how", "since_step", "steps_missed") if it in result}
     return Raster(values, {name: result.get("unit", "")}, result["extent"][:2], spacing, crs, facts | _cut(reply))
 
@@ -133,11 +137,10 @@ def _coordinates(reply: ReplyLike, value: np.ndarray) -> tuple[list[str], dict[s
         coords = {across: _centres(x0, x1, value.shape[1]), up: _centres(y0, y1, value.shape[0])}
         return [up, across], coords | _cut(reply)
     if "start" in result and "end" in result and value.ndim == 1:
-        vertices = np.array([result["start"], *result.get("via", ()), result["end"]])
-        reached = np.append(0, np.linalg.norm(np.diff(vertices, axis=0), axis=1).cumsum())
-        distance = np.linspace(0, reached[-1], len(value))
-        points = np.column_stack([np.interp(distance, reached, axis) for axis in vertices.T])
+        distance, points = spaced_along([result["start"], *result.get("via", ()), result["end"]], len(value))
         return ["distance"], {"distance": distance} | _positions("distance", points)
+    if reply.view == "probe" and value.ndim == 1 and isinstance(at := reply.args.get("at"), dict):
+        return ["point"], {"point": list(at)} | _positions("point", [np.ravel(it) for it in at.values()])
     if reply.view == "probe" and value.ndim == 1 and np.ndim(reply.args.get("at", 0)) == 2:
         return ["point"], _positions("point", reply.args["at"])
     if "ids" in result and value.ndim:

@@ -29,7 +29,8 @@ class Series:
     """A record's values, with a row for each of `steps`. If any sample is missing, `values` is a masked array.
 
     `gaps` has the first and last step of each stretch of due steps that is lacking. `dropped_before` is None unless
-    the store has let the oldest go. `columns` names the numbers of a view that gives several by name.
+    the store has let the oldest go. `columns` names the numbers of a view that gives several by name, or the
+    points of a probe that names them.
     In a record of points, `ids` has every point that any of the steps has, and `columns` has them as text. The second
     axis of `values` runs over them, and a point is masked at the steps that lack it. Otherwise `ids` is None.
     `order` is the record's index in the log, and `earlier` has those of the records that had its name before it.
@@ -42,6 +43,7 @@ class Series:
             raise BadRequest(f"the shape or unit of {name!r} changes within these steps; ask for fewer")
         self.name, self.attempt, self.unit, self.columns = name, last.attempt, filled[0].unit, filled[0].columns
         self.order, self.earlier = last.index, last.earlier
+        self.run_id, self.parent_run_id = last.run_id, last.parent_run_id
         self.dropped_before = pages[0].dropped_before
         self.gaps = list(dict.fromkeys([gap for page in pages for gap in page.gaps]))
         self.steps, self.times = _joined([it.steps for it in filled]), _joined([it.times for it in filled])
@@ -130,8 +132,12 @@ async def series(
 
 
 async def recorded(ask: Ask, name: str, at_step: Any, at_time: Any, order: Any = None) -> Reply:
-    moment = _numbers(Integral, at_step=at_step, order=order) | _numbers(Real, at_time=at_time)
-    return _reply(await ask(api.ReadRecorded(0, _name(name), **moment)))
+    return _reply(await ask(api.ReadRecorded(0, **moment(name, at_step, at_time, order))))
+
+
+def moment(name: str, at_step: Any, at_time: Any, order: Any) -> dict[str, Any]:
+    """The checked arguments that choose one reply or map of a monitor."""
+    return {"name": _name(name)} | _numbers(Integral, at_step=at_step, order=order) | _numbers(Real, at_time=at_time)
 
 
 def _reply(it: api.Recorded) -> Reply:

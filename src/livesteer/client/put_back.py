@@ -10,8 +10,8 @@ import numpy as np
 from livesteer.client import axes, meanings
 from livesteer.client.reply import Reply
 from livesteer.commands.values import limits
+from livesteer.export.canvas import check_fits
 from livesteer.export.fields import Fields, array_labels, check_whole, enlarged, in_memory
-from livesteer.export.raster import check_size
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import geometry_of, grid_of
@@ -170,7 +170,7 @@ def _raster(gather: Fields, name: str) -> dict[str, Any]:
     at, counts = (box - grid.low) / grid.spacing[coarsest], np.array(grid.counts) // grid.scales[coarsest]
     factors = grid.scales // grid.scales[finest]
     lo, hi = np.array([np.floor(at[0]), np.minimum(np.ceil(at[1]), counts)], np.int64) * factors[coarsest]
-    check_size(gather, (hi - lo)[::-1].tolist(), finest)
+    check_fits((hi - lo)[::-1].tolist(), gather.values[name].dtype.itemsize, finest)
     values = _with_known(*_paint(gather, name, factors, lo, hi))
     edges = grid.low + np.array([lo, hi]) * grid.spacing[finest]
     extent = [*np.minimum(edges[0], box[0]).tolist(), *np.maximum(edges[1], box[1]).tolist()]  # whatever the rounding

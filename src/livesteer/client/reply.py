@@ -33,7 +33,7 @@ class Reply:
         self.view = view
         self.args = args
         self.skipped = skipped
-        self.run_id = answer.run_id
+        self.run_id, self.parent_run_id = answer.run_id, answer.parent_run_id
         self.attempt = answer.attempt
         self.step = answer.step
         self.time = answer.time

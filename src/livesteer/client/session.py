@@ -245,8 +245,8 @@ class Session:
         id = response.id
         kind = type(response)
         replies = (response,) if kind is api.Reply else response.replies if kind is api.Replies else ()
-        for reply in (response.reply,) if kind is api.Recorded else replies:
-            reply.run_id = self.run_id
+        for it in (response.reply,) if kind is api.Recorded else (response,) if kind is api.Series else replies:
+            it.run_id, it.parent_run_id = self.welcome.run_id, self.welcome.parent_run_id
         if id not in self._calls:
             if follower := self.followers.by_id.get(id):
                 return follower.receive(response) if link is follower.link else None

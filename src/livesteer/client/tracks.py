@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -15,6 +15,9 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.monitors import Monitor
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api
+
+if TYPE_CHECKING:
+    from livesteer.client.kept import Kept
 
 Request = Callable[[api.Query, float], Awaitable[Any]]  # It takes a timeout, and raises a Failure.
 _TRIES = 3
@@ -30,22 +33,36 @@ def call(spec: ObjectSpec, name: str, args: tuple[Any, ...], named: dict[str, An
 async def read(
     request: Request, specs: Mapping[str, ObjectSpec], args: dict[str, Any], timeout_s: float, last_kept: bool
 ) -> Reply:
+    first = await _fetch(request, api.TRACKED, args, timeout_s, last_kept)
+    result, space = first.result, first.result.pop("space")
+    spec = specs.get(result["object"]) or ObjectSpec(result["object"], "mesh", **space)
+    return Reply(first, spec, api.TRACKED, {"field": result["name"], "axis": result.get("axis", "z")})
+
+
+async def kept(request: Request, spec: ObjectSpec, args: dict[str, Any], timeout_s: float, last_kept: bool) -> Kept:
+    from livesteer.client.kept import Kept  # which loads the views
+
+    answer = await _fetch(request, api.KEPT, args | {"object": spec.name}, timeout_s, last_kept)
+    answer.result.pop("space", None)
+    return Kept(answer, spec)
+
+
+async def _fetch(request: Request, view: str, args: dict[str, Any], timeout_s: float, last_kept: bool) -> api.Reply:
     """The timeout is for each reply. It starts again if the gateway that held the rest has gone."""
-    tries = 1
+    tries, paging = 1, {name: it for name, it in args.items() if name not in ("at_step", "at_time", "order")}
     while True:
-        first = await request(api.Query(0, "", api.TRACKED, args, last_kept=bool(last_kept)), timeout_s)
+        first = await request(api.Query(0, "", view, args, last_kept=bool(last_kept)), timeout_s)
+        if "rows" not in (result := first.result):  # A record's window comes whole.
+            return first
         try:
-            await _complete(request, first, args, timeout_s)
+            await _complete(request, first, paging, timeout_s)
             break
         except BadRequest:
             if (tries := tries + 1) > _TRIES:
                 raise
-    result = first.result
     del result["rows"], result["shape"]
     result.setdefault("when", result["value"] if result["how"] == "first" else None)
-    space = result.pop("space")
-    spec = specs.get(result["object"]) or ObjectSpec(result["object"], "mesh", **space)
-    return Reply(first, spec, api.TRACKED, {"field": result["name"], "axis": result.get("axis", "z")})
+    return first
 
 
 async def _complete(request: Request, first: api.Reply, args: dict[str, Any], timeout_s: float) -> None:

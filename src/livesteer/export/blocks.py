@@ -32,17 +32,24 @@ class ExportedBox(NamedTuple):
 
 def blocks(fields: Fields, parent_ratio: int | None = None) -> list[ExportedBox]:
     """Coarsest first. With `parent_ratio`, a block is that many times finer than its parent."""
+    if not fields.spec.nested:
+        return _patches(fields)
+    return _hierarchy(_patches(fields), grid_of(fields.spec).scales[:, 0].tolist(), parent_ratio) or uncovered(fields)
+
+
+def uncovered(fields: Fields) -> list[ExportedBox]:
+    """What no finer patch covers, as boxes that don't overlap. Coarsest first."""
+    return sorted(_leaves(_patches(fields), grid_of(fields.spec).scales))
+
+
+def _patches(fields: Fields) -> list[ExportedBox]:
     table = fields.patches
-    patches = sorted(
+    return sorted(
         ExportedBox(level, tuple(lo), tuple(hi), number)
         for number, (level, lo, hi) in enumerate(
             zip(*(table[it].tolist() for it in ("level", "lo", "hi")), strict=True)
         )
     )
-    if not fields.spec.nested:
-        return patches
-    scales = grid_of(fields.spec).scales[:, 0].tolist()
-    return _hierarchy(patches, scales, parent_ratio) or sorted(_leaves(patches, scales))
 
 
 def cells_of(fields: Fields, field: str, block: ExportedBox) -> np.ndarray:
@@ -73,17 +80,16 @@ def _hierarchy(patches: list[ExportedBox], scales: list[int], parent_ratio: int 
     return found
 
 
-def _leaves(patches: list[ExportedBox], scales: list[int]) -> Iterator[ExportedBox]:
+def _leaves(patches: list[ExportedBox], scales: np.ndarray) -> Iterator[ExportedBox]:
     levels = np.array([patch.level for patch in patches])
-    boxes = np.array([(it.lo, it.hi) for it in patches]) * np.take(scales, levels)[:, None, None]  # in finest cells
+    boxes = np.array([(it.lo, it.hi) for it in patches]) * scales[levels][:, None]  # in finest cells
     for patch, box in zip(patches, map(_box, boxes), strict=True):
         finer = boxes[np.searchsorted(levels, patch.level, "right") :]
         for level, (lo, hi) in _visible(box, patch.level, finer[_meeting(finer, box)], scales):
-            scale = scales[level]
-            yield ExportedBox(level, tuple(at // scale for at in lo), tuple(at // scale for at in hi), patch.patch)
+            yield ExportedBox(level, *_box(np.array([lo, hi]) // scales[level]), patch.patch)
 
 
-def _visible(box: Box, level: int, holes: np.ndarray, scales: list[int]) -> Iterator[tuple[int, Box]]:
+def _visible(box: Box, level: int, holes: np.ndarray, scales: np.ndarray) -> Iterator[tuple[int, Box]]:
     """What the holes leave of a box of this level's cells, as boxes with the level whose cells each is made of."""
     pending = [(box, level, holes)]
     while pending:

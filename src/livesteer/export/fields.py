@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import unicodedata
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -55,6 +56,8 @@ class Fields:
     time: float
     missing: list[Gap]
     stagger: int = 0  # of all these fields
+    run_id: str = ""  # A store that an earlier release wrote doesn't name its run.
+    parent_run_id: str = ""
 
     @cached_property
     def grid(self) -> Grid:
@@ -71,13 +74,22 @@ class Fields:
         """The cells before each patch, and last their total."""
         return np.append(0, (self.ends - self.patches["lo"]).prod(1).cumsum())
 
-    def cells(self, field: str, number: int) -> np.ndarray:
-        """Of one patch, as ([z,] y, x)."""
+    def cells(self, field: str, number: int, layers: slice = slice(None)) -> np.ndarray:
+        """Of one patch, as ([z,] y, x), or only of some `layers` along the first of those axes."""
+        if not self.spec.traits.boxes:
+            return self.values[field][number]
+        count, *shape = self._shapes[number].tolist()
+        start, size, (first, end, _) = self.starts.item(number), math.prod(shape), layers.indices(count)
+        return self._read(field, number, slice(start + first * size, start + end * size), layers).reshape(-1, *shape)
+
+    def _read(self, field: str, number: int, cells: slice, layers: slice) -> np.ndarray:
+        """The same values are given in two ways: among all the field's cells, and within their patch."""
         value = self.values[field]
-        if not self.spec.traits.boxes or value.ndim > 1:
-            return value[number]
-        shape = (self.ends[number] - self.patches["lo"][number])[::-1]
-        return value[self.starts[number] : self.starts[number + 1]].reshape(shape)
+        return value[number, layers] if value.ndim > 1 else value[cells]
+
+    @cached_property
+    def _shapes(self) -> np.ndarray:
+        return np.asarray(self.ends - self.patches["lo"])[:, ::-1]
 
     def edges(self) -> tuple[np.ndarray, np.ndarray]:
         """Each patch's low and high corner in model coordinates, x first."""
@@ -90,23 +102,46 @@ class Fields:
         return low, high
 
 
-def in_memory(fields: Fields) -> Fields:
-    """With a store's values read. Raises BadRequest if there are none."""
+def run_attrs(result: Any) -> dict[str, str]:
+    """The attributes by which a file names the run that a result is from."""
+    return {name: it for name in ("run_id", "parent_run_id") if (it := getattr(result, name, ""))}
+
+
+def common_dtype(dtypes: Iterable[Any]) -> np.dtype:
+    """One that holds them all, and that file formats have."""
+    dtype = np.result_type(*dtypes)
+    if dtype.kind == "f":
+        return np.dtype(np.float32 if dtype.itemsize <= 4 else np.float64)
+    return np.dtype(np.uint8) if dtype.kind == "b" else dtype
+
+
+def converted(name: str, values: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    if values.dtype.kind in "iu" and dtype.kind == "f" and max(int(values.max()), -int(values.min())) > 1 << 53:
+        raise BadRequest(f"{name} has whole numbers beyond 2^53, which this file would round; use .zarr")
+    return values.astype(dtype, copy=False)
+
+
+def check_filled(fields: Fields) -> None:
     if not len(fields.patches):
         raise BadRequest(f"the region holds nothing of {fields.spec.name}, so there is nothing to export")
+
+
+def in_memory(fields: Fields) -> Fields:
+    """With a store's values read. Raises BadRequest if there are none."""
+    check_filled(fields)
     values = {name: np.asarray(value[...]) for name, value in fields.values.items()}
-    when = fields.step, fields.time
-    return Fields(
-        fields.spec, fields.patches, values, fields.units, fields.region, *when, fields.missing, fields.stagger
-    )
+    facts = fields.units, fields.region, fields.step, fields.time, fields.missing, fields.stagger
+    return Fields(fields.spec, fields.patches, values, *facts, fields.run_id, fields.parent_run_id)
 
 
 def enlarged(cells: np.ndarray, origin: Iterable[int], factor: Any, lo: Iterable[int], hi: Iterable[int]) -> np.ndarray:
     """The box from `lo` to `hi` of a level that is `factor` times finer than `cells`, whose low corner is `origin`."""
     ranges = list(zip(origin, factor, lo, hi, strict=True))[::-1]
-    if max(factor) == 1:
-        return cells[tuple(slice(first - at, end - at) for at, _, first, end in ranges)]
-    return cells[np.ix_(*[np.arange(first, end) // finer - at for at, finer, first, end in ranges])]
+    cells = cells[tuple([slice(first // by - at, (end - 1) // by + 1 - at) for at, by, first, end in ranges])]
+    for axis, (_, by, first, end) in reversed(list(enumerate(ranges))):  # Whole rows are then repeated last.
+        if by > 1:
+            cells = cells.take(np.arange(first, end) // by - first // by, axis)
+    return cells
 
 
 def check_even(spec: ObjectSpec, what: str) -> None:

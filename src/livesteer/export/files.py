@@ -65,5 +65,10 @@ def write_whole(
                 written.unlink()
 
 
+def threads() -> int:
+    """For compressing a large file."""
+    return min(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1, 8)
+
+
 def same_numbers(one: Any, other: Any) -> bool:
     return np.array_equal(one, other, equal_nan=np.asarray(one).dtype.kind in "fc")

@@ -5,15 +5,17 @@ from __future__ import annotations
 import threading
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
+from importlib import import_module
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from livesteer.export.fields import Fields, array_labels, in_memory
+from livesteer.export import netcdf_bands
+from livesteer.export.canvas import Band
+from livesteer.export.fields import Fields, array_labels, common_dtype, in_memory, run_attrs
 from livesteer.export.files import GIS_SIDECARS, PathLike, same_numbers, write_whole
-from livesteer.export.raster import common_dtype, flatten, time_unit_of
+from livesteer.export.raster import check_level, flatten, time_unit_of
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
@@ -30,12 +32,28 @@ _COORDINATES = ("x", "y", "z", "id", "step", "time", GRID_MAPPING)
 def check(spec: ObjectSpec) -> None:
     library("xarray", "netcdf")
     library("netCDF4", "netcdf")
+    library("h5py", "netcdf")
     if spec.crs:
         crs.system(spec.crs)
 
 
-def to_dataset(fields: Fields) -> Any:
+def to_dataset(fields: Fields, level: int | None = None) -> Any:
+    """The values of a mesh of boxes are read as they are used."""
+    data, _ = _dataset(fields, level)
+    return import_module("livesteer.export.lazy").opened(data)
+
+
+def save_fields(fields: Fields, path: PathLike, overwrite: bool, level: int | None) -> None:
+    data, bands = _dataset(fields, level)
+    save(data, path, overwrite, bands)
+
+
+def _dataset(fields: Fields, level: int | None) -> tuple[Any, dict[str, Band]]:
+    """With the bands behind its lazy arrays, by their labels."""
     xarray, spec = library("xarray", "xarray"), fields.spec
+    from livesteer.export.lazy import lazily
+
+    check_level(spec, level)
     labels, axes = array_labels(fields.values, _COORDINATES), "xyz"[: spec.dim]
     coords: dict[str, Any] = {"step": fields.step, "time": ((), fields.time, time_unit_of(spec, "units"))}
     spacing: list[float] = []
@@ -46,18 +64,20 @@ def to_dataset(fields: Fields) -> Any:
         coords["id"] = fields.patches["id"][order]
         coords |= {axis: ("id", at) for axis, at in zip(axes, fields.patches["position"][order].T, strict=True)}
     else:
-        raster = flatten(fields)
+        raster = flatten(fields, level)
         values, dims = raster.values, {name: list(axes[::-1]) for name in labels}
         counts, spacing = next(iter(values.values())).shape[::-1], raster.spacing
         for axis, low, size, count in zip(axes, raster.low, spacing, counts, strict=True):
             coords[axis] = low + (np.arange(count) + 0.5) * size
         coords |= dict(zip(axes, raster.centres, strict=False))
-    arrays = {}
+    arrays, bands = {}, {labels[name]: it for name, it in values.items() if isinstance(it, Band)}
     for name, value in values.items():
         attrs = {"long_name": name} | ({"units": fields.units[name]} if fields.units[name] else {})
-        arrays[labels[name]] = (dims[name], value.astype(common_dtype([value.dtype]), copy=False), attrs)
+        data = lazily(value) if bands else value.astype(common_dtype([value.dtype]), copy=False)
+        arrays[labels[name]] = xarray.Variable(dims[name], data, attrs)
     facts = {"object": spec.name, "Conventions": "CF-1.8", "complete": int(not fields.missing)}
-    return placed(xarray.Dataset(arrays, coords, facts), spec, spacing)
+    facts |= run_attrs(fields) | {"step": fields.step}
+    return placed(xarray.Dataset(arrays, coords, facts), spec, spacing), bands
 
 
 def placed(data: Any, spec: ObjectSpec, spacing: Sequence[float] = ()) -> Any:
@@ -100,10 +120,15 @@ def _axis_attrs(axis: str, crs_text: str, unit: str) -> dict[str, str]:
     return attrs | ({"units": unit} if unit else {}) | ({"axis": axis.upper()} if unit == "m" else {})
 
 
-def save(data: Any, path: PathLike, overwrite: bool) -> None:
+def save(data: Any, path: PathLike, overwrite: bool, bands: dict[str, Band] | None = None) -> None:
+    """The variables that have `bands` are written from those, block by block."""
     library("netCDF4", "netcdf")
     if not hasattr(data, "data_vars"):
+        facts = {name: data.attrs[name] for name in ("run_id", "parent_run_id", "step") if name in data.attrs}
         data = data.assign_attrs(long_name=data.name).to_dataset(name=array_labels([data.name], data.coords)[data.name])
+        data.attrs |= facts
+    large = [netcdf_bands.Large(data[name], it, _type_for(name, it)) for name, it in (bands or {}).items()]
+    data = data.drop_vars(list(bands or ()))
     data = data.rename(
         {name: label for name, label in array_labels(data.data_vars, data.coords).items() if name != label}
     )
@@ -113,11 +138,19 @@ def save(data: Any, path: PathLike, overwrite: bool) -> None:
         name: {"zlib": True, "complevel": 1} for name, array in data.data_vars.items() if array.ndim > 1
     }
     for name, variable in data.variables.items():
-        if wider := _type_without_gaps(name, variable.values):
+        if (wider := _type_for(name, variable.values)) != variable.dtype:
             encoding[name] = encoding.get(name, {}) | {"dtype": wider}
-    write = partial(data.to_netcdf, engine="netcdf4", encoding=encoding)
+
+    def write(draft: Path) -> None:
+        data.to_netcdf(draft, engine="netcdf4", encoding=encoding)
+        for it in large:
+            it.write(draft)
+
+    def reads_back(draft: Path) -> bool:
+        return _reads_back(data, draft) and all([it.reads_back(draft) for it in large])
+
     with IN_NETCDF:
-        write_whole(path, overwrite, write, partial(_reads_back, data), GIS_SIDECARS)
+        write_whole(path, overwrite, write, reads_back, GIS_SIDECARS)
 
 
 def _dated(time: Any, unit: str) -> Any:
@@ -133,16 +166,18 @@ def _dated(time: Any, unit: str) -> Any:
     return time  # Readers can't turn years, or a unit that is no time, into dates.
 
 
-def _type_without_gaps(name: str, values: np.ndarray) -> str:
-    """A wider type, if the values hold their own type's default fill, which readers take for no data."""
-    if values.dtype.kind not in "iu" or values.itemsize == 1:  # readers assume no fill for bytes
-        return ""
-    fill = library("netCDF4", "netcdf").default_fillvals[values.dtype.str[1:]]
-    if not (values == values.dtype.type(fill)).any():
-        return ""
-    if values.itemsize == 8:
+def _type_for(name: str, values: np.ndarray | Band) -> np.dtype:
+    """Their own type, or a wider one if they hold its default fill, which readers take for no data."""
+    dtype = values.dtype
+    if dtype.kind not in "iu" or dtype.itemsize == 1:  # readers assume no fill for bytes
+        return dtype
+    fill = library("netCDF4", "netcdf").default_fillvals[dtype.str[1:]]
+    parts = netcdf_bands.chunks_of(values) if isinstance(values, Band) else [((), values)]
+    if not any((part == dtype.type(fill)).any() for _, part in parts):
+        return dtype
+    if dtype.itemsize == 8:
         raise BadRequest(f"{name} holds {fill}, which in NetCDF means no data; save it in another format")
-    return f"i{2 * values.itemsize}"
+    return np.dtype(f"i{2 * dtype.itemsize}")
 
 
 def _reads_back(data: Any, path: Path) -> bool:

@@ -17,9 +17,8 @@ import numpy as np
 
 from livesteer.export.blocks import ExportedBox, blocks, cells_of
 from livesteer.export.cells import joined
-from livesteer.export.fields import Fields, array_labels, check_amr, check_even, check_mesh, in_memory
+from livesteer.export.fields import Fields, array_labels, check_amr, check_even, check_mesh, common_dtype, in_memory
 from livesteer.export.files import PathLike, write_whole
-from livesteer.export.raster import common_dtype
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 from livesteer.model.grid import grid_of

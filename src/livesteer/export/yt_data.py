@@ -10,8 +10,7 @@ import numpy as np
 
 from livesteer.export import yt_units
 from livesteer.export.blocks import blocks, cells_of
-from livesteer.export.fields import Fields, check_amr, check_mesh, check_whole, in_memory
-from livesteer.export.raster import converted
+from livesteer.export.fields import Fields, check_amr, check_mesh, check_whole, converted, in_memory
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
 from livesteer.model.grid import Grid, grid_of

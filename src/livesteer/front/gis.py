@@ -1,4 +1,4 @@
-"""The routes for a GIS: contours, and XYZ tiles. Threads do their drawing, so that other clients don't wait for it.
+"""The routes for a GIS: contours, kept maps and XYZ tiles. Threads do their work, so other clients don't wait for it.
 
 A GIS asks for each tile by itself, and never says which belong together. So the first tile of a burst fetches windows
 for any screen that could hold it, in one query, and the rest of that burst is drawn from those.
@@ -17,12 +17,14 @@ from weakref import WeakValueDictionary
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from livesteer.client import compound, tracks
+from livesteer.client.kept import params_of
 from livesteer.client.reply import Reply, whole
 from livesteer.export.tiles import ZOOM_MAX, Tile
-from livesteer.front import http, layers
-from livesteer.gateway import Gateway
+from livesteer.front import http, layers, text
+from livesteer.gateway import Gateway, listings
 from livesteer.model.catalogue import query_key
 from livesteer.model.errors import BadRequest, Overloaded
 from livesteer.model.params import check_names
@@ -34,6 +36,13 @@ PAUSE_S = 2.0  # with no tile asked for, which ends a screen
 SCREENS_MAX = 16  # of up to 12 MB each
 _TILE_BYTES = 2 << 20  # of memory, while it is drawn
 _FOR_TILES = http.ReadOptions(timeout=30.0)
+
+
+class KeptOptions(http.ReadOptions):
+    at_step: api.Step | None = None
+    at_time: float | None = None
+    order: api.Index | None = None
+    allow_partial: bool = False
 
 
 @dataclass
@@ -55,6 +64,9 @@ class GisRoutes:
     def add_to(self, app: web.Application) -> None:
         app.router.add_get(http.OBJECT + "/contours", self._contours)
         app.router.add_post(http.OBJECT + "/contours", self._contours)
+        app.router.add_get(kept := http.OBJECT + "/kept/{name:[^/]+}", self._kept)
+        app.router.add_get(kept + "/views/{view:[^/]+}", self._kept)
+        app.router.add_post(kept + "/views/{view:[^/]+}", self._kept)
         app.router.add_get(http.OBJECT + "/tiles", self._address)
         app.router.add_get("/tiles/{key}/{z:[0-9]{1,2}}/{x:[0-9]{1,10}}/{y:[0-9]{1,10}}.png", self._tile)
 
@@ -74,6 +86,28 @@ class GisRoutes:
         with http.reserved(connection, len(body), exists=True):
             return web.Response(body=body, content_type="application/geo+json")
 
+    async def _kept(self, request: web.Request) -> web.StreamResponse:
+        """Gives the whole of a track's or a record's map, or a built-in view of it."""
+        view, connection = request.match_info.get("view"), http.connection_of(request)
+        options, args = await http.read_call(request, KeptOptions, params := params_of(view) if view else {})
+        check_names(params, args)
+        asked = {it: getattr(options, it) for it in ("at_step", "at_time", "order")} | {
+            "name": request.match_info["name"]
+        }
+        specs = await listings.known_objects(self._gateway.run_state, self._gateway.past)
+        spec = specs.get(name := request.match_info["object"]) or await self._spec(request, name, options)
+
+        def fetch(query: api.Query, timeout_s: float) -> Any:
+            return _ask(request, replace(query, timeout_s=timeout_s, seen=options.newest_seen), options)
+
+        async with self._turn(connection.caller.user, options.timeout):
+            kept = await tracks.kept(fetch, spec, asked, options.timeout, options.last_kept)
+            reply = whole(kept, options.allow_partial)
+            with http.reserved(connection, 2 * kept.value.nbytes, exists=True):
+                reply = await asyncio.wrap_future(self._tracer.submit(kept.answer, view, args)) if view else kept
+        facts = reply.attempt, reply.step, reply.time, reply.index, reply.result, reply.missing, reply.ended
+        return await http.with_arrays(request, text.fields(api.Reply(0, *facts)) | {"complete": reply.complete})
+
     @asynccontextmanager
     async def _turn(self, user: str, timeout_s: float) -> AsyncIterator[None]:
         """A user has one picture at a time, so those that wait hold no memory, and are ahead of no other user's."""
@@ -83,7 +117,7 @@ class GisRoutes:
                 await turn.acquire()
         except TimeoutError:
             raise Overloaded(
-                f"{user}'s other contours are still being traced; ask for several levels at once", 1.0
+                f"{user}'s other contours or maps are still being worked out; ask for several levels at once", 1.0
             ) from None
         try:
             yield

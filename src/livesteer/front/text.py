@@ -55,7 +55,10 @@ def check_args(request: Any) -> None:
         if args := getattr(part, "args", None):
             arguments.encoded(args)
             if not isinstance(request, api.Query | api.QueryAll):
-                msgspec.structs.force_setattr(part, "args", msgspec.to_builtins(args, order="sorted"))
+                ordered = msgspec.to_builtins(args, order="sorted")
+                if isinstance(of_view := args.get("args"), dict) and isinstance(of_view.get("at"), dict):
+                    ordered["args"]["at"] = of_view["at"]  # The order of a record's points is that of its columns.
+                msgspec.structs.force_setattr(part, "args", ordered)
 
 
 def to_json(value: Any) -> bytes:

@@ -25,6 +25,7 @@ from livesteer.gateway.flight import Flight
 from livesteer.gateway.forwarded_writes import ForwardedWrites
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.history import active, read_history
+from livesteer.gateway.kept import KeptMaps
 from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.past import defining
 from livesteer.gateway.past.service import Past
@@ -103,6 +104,7 @@ class Gateway:
         self.past.copies.seed = self.seed
         self._track_store = TrackStore(self.index, self.past)
         self.tracks = Tracks(self.index, self.run_state, self.queries, self.tallies, self._track_store)
+        self._kept_maps = KeptMaps(self.run_state, self.past, self.tracks, self._track_store)
         self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self._track_store)
         self.services[tree.Who] = self.presence.serve
         self.services[tree.Unsaved] = self._tell_unsaved
@@ -358,7 +360,7 @@ class Gateway:
     async def _answer(self, caller: Caller, request: Any) -> api.Response:
         match request:
             case api.Query():
-                return await self.tracks.answer(caller, request)
+                return await self._kept_maps.answer(caller, request)
             case api.Await():
                 outcome = await self._tickets.outcome(caller, request)
                 is_ahead = bool(self.log.action_of(outcome.index)) and outcome.index in self.log.with_orders

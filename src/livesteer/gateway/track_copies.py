@@ -3,6 +3,7 @@
 One is made when a track is forgotten, when the run ends, and otherwise about once a minute, or less often for a large
 one. A gateway that finds a recent enough copy from another makes none. The maps that ranks have let go of
 are fetched from their nodes (tracks/finals.py), whenever the ranks' list of tracks or the nodes in reach have changed.
+So are interim maps, whenever one has fallen due.
 """
 
 from __future__ import annotations
@@ -17,7 +18,7 @@ from livesteer.gateway.track_store import TrackStore, version_of
 from livesteer.gateway.tracks import Tracks
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.model.monitors import Monitor
-from livesteer.tracks import windows
+from livesteer.tracks import interim, windows
 from livesteer.tracks.finals import Offer
 from livesteer.tracks.tiles import bytes_of
 from livesteer.wire import api
@@ -104,7 +105,10 @@ class TrackCopies:
     def _situation(self) -> object:
         run_state = self._run_state
         nodes = run_state.heard, self._tracks.holders
-        return nodes, run_state.dead, set(self._kept()), run_state.published and run_state.attempt
+        kept, step, time = self._kept(), run_state.step, run_state.time
+        keeping = [it.args for it in kept.values() if it.closed_step is None and interim.has_maps(it.args)]
+        due = [f"{interim.multiple_at(it, step, time)} {run_state.vitals.paused}" for it in keeping]  # NaN != NaN
+        return nodes, run_state.dead, set(kept), run_state.published and run_state.attempt, due
 
     async def _keep_up(self) -> None:
         while windows.kept_by_ranks(self._run_state.monitors) or self._searched != self._situation:

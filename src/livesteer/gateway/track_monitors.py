@@ -24,6 +24,7 @@ from livesteer.wire import api
 _SAMPLING_US, _TRACK_US = 30.0, 4.0  # with warm caches
 _COLD_MAX, _WARM_S = 4.0, 0.01  # Longer steps leave them colder, and those two up to so many times costlier.
 _FOLD_US, _READ_US, _WORK_US = 0.003, 0.004, 0.001  # for a sample: itself, each field, and its expression's weight
+_MAP_US, _MAP_SAMPLE_US = 150.0, 0.02  # to leave an interim map on the node; see journal/kept-maps.md
 
 
 def make(run_state: RunState, call: api.Call) -> Command:
@@ -32,6 +33,10 @@ def make(run_state: RunState, call: api.Call) -> Command:
     spec = with_definitions(spec, run_state.expected_monitors().of(DEFINE))
     spec.check_incarnation(call.incarnation)
     args = {"name": name, "object": spec.name} | params.check(spec, windows.params_of(spec), given)
+    keeping = {key: it for key in ("keep_every", "keep_every_time") if (it := args.pop(key)) is not None}
+    if len(keeping) > 1 or not all(keeping.values()):
+        raise BadRequest("a track takes either keep_every, a number of steps, or keep_every_time, a model time above 0")
+    args |= keeping
     args["region"] = (
         params.drawn_region(spec, "region", REGION, given["region"]) if args["region"] else list(spec.domain)
     )
@@ -82,7 +87,9 @@ def _cost_us(
     cold = min(max(run_state.vitals.step_s / _WARM_S, 1.0), _COLD_MAX)
     sample_us = _FOLD_US + _READ_US * len(reads) + _WORK_US * max(weight - len(args["reads"]), 0.0)
     samples = math.prod(args["shape"]) / cores
-    return crowding * cold * (_TRACK_US + _SAMPLING_US * (not alike)), samples * sample_us, samples * _FOLD_US
+    maps = min(1 / args.get("keep_every", math.inf) + run_state.step_time / args.get("keep_every_time", math.inf), 1.0)
+    fixed_us = crowding * (cold * (_TRACK_US + _SAMPLING_US * (not alike)) + maps * _MAP_US)
+    return fixed_us, samples * (sample_us + maps * _MAP_SAMPLE_US), samples * (_FOLD_US + maps * _MAP_SAMPLE_US)
 
 
 def window_of(args: dict[str, Any]) -> api.Question:

@@ -1,7 +1,8 @@
 """Copies of tracks as notes in the gateways' store, by their index and attempt. This is a stored format.
 
-    sheet/INDEX.ATTEMPT/NAME     all but the tiles, and which slot has those
-    part/INDEX.ATTEMPT/SLOT/N    some of the tiles, under the same version
+    sheet/INDEX.ATTEMPT/NAME        all but the tiles, and which slot has those
+    map/INDEX.ATTEMPT.PLACE/NAME    the same for an interim map, whose place is its multiple modulo `STORED_MAX`
+    part/KEY/SLOT/N                 some of the tiles of either, under the same version
 
 No attempt replaces another's copy, since a later resume may go on from either. In format 5 the name had no attempt, or
 that of a resume which had lost the track's earlier steps.
@@ -13,6 +14,9 @@ with no data has been dropped. Format 4 had one note for each name, `track/NAME`
 from __future__ import annotations
 
 import zlib
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import numpy as np
@@ -26,6 +30,7 @@ from livesteer.model.errors import Unavailable
 from livesteer.model.monitors import Monitor
 from livesteer.past.store import Store
 from livesteer.tracks.finals import Offer
+from livesteer.tracks.interim import STORED_MAX, multiple_at
 from livesteer.tracks.mending import mend
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account, Loss
@@ -38,7 +43,7 @@ COPIES_MAX = 64
 
 _ATTEMPTS_MAX = 4  # whose copies of one track are kept
 _PART_TILES = 2048  # 8 MiB
-_SHEET, _PART = "sheet/", "part/"
+_SHEET, _MAP, _PART = "sheet/", "map/", "part/"
 _TRIES = 3
 
 
@@ -137,8 +142,31 @@ class TrackStore:
             await self._copies.here(lambda _: mend(sheet, loss, copy))
         return sheet
 
-    async def write(self, sheet: Sheet, version: Version) -> None:
-        monitor, key, numbers = sheet.order, f"{sheet.order.index}.{sheet.attempt}", np.flatnonzero(sheet.tiles.states)
+    async def interim_around(
+        self, index: int, is_wanted: Callable[[Account], bool]
+    ) -> tuple[Sheet | None, Account | None]:
+        """Of a track's interim maps in this past: the last of those that are wanted, which come first, and the next."""
+        for _ in range(_TRIES):  # A newer map may take its place meanwhile.
+            held = await self._copies.read(partial(_interim_versions, index))
+            own = {name: it for name, it in held.items() if self._is_in_past(it[0], it[1] // 2)}
+            if (found := await self._copies.here(partial(_around, own, is_wanted))) is not None:
+                head, later = found
+                if (sheet := await self._load(head) if head else None) or not head:
+                    return sheet, later.account if later else None
+        raise Unavailable("the gateways' copy of that map lacks a part; ask again")
+
+    async def has_interim(self, offer: Offer) -> bool:
+        held = await self._copies.read(partial(_interim_versions, offer.order.index))
+        return version_of(offer.attempt, offer.step or 0, False) in held.values()
+
+    async def write_interim(self, sheet: Sheet) -> None:
+        place = int(multiple_at(sheet.order.args, sheet.account.step, sheet.account.time) % STORED_MAX)
+        await self._copies.here(Store.check_room)
+        await self.write(sheet, version_of(sheet.attempt, sheet.account.step, False), f".{place}")
+
+    async def write(self, sheet: Sheet, version: Version, place: str = "") -> None:
+        monitor, numbers = sheet.order, np.flatnonzero(sheet.tiles.states)
+        key = f"{monitor.index}.{sheet.attempt}{place}"
         before, slot = await self._past.get(name := _name_of(key, monitor)), 2 * self._gateway
         if before and before.version >= version:
             return
@@ -156,7 +184,10 @@ class TrackStore:
         return [it for it in self.offered if covers(Seen(it.attempt, it.order.step), Seen()) is Cover.WHOLE]
 
     def _has_happened(self, copy: _Head | Sheet) -> bool:
-        return self.covers(copy, Seen()) is not Cover.OTHER_PAST
+        return self._is_in_past(copy.attempt, copy.account.step)
+
+    def _is_in_past(self, attempt: int, step: int) -> bool:
+        return self._past.coverage.of(Seen(attempt, step), Seen()) is not Cover.OTHER_PAST
 
     async def _load(self, head: _Head) -> Sheet | None:
         if (parts := await self._copies.here(partial(_parts, head))) is None:
@@ -185,7 +216,7 @@ def _also_lacks(copy: _Head, loss: Loss) -> bool:
 
 
 def _name_of(key: str, monitor: Monitor) -> str:
-    return f"{_SHEET}{key}/{monitor.name}"
+    return f"{_MAP if key.count('.') > 1 else _SHEET}{key}/{monitor.name}"
 
 
 def _key_in(name: str) -> str:
@@ -193,8 +224,29 @@ def _key_in(name: str) -> str:
 
 
 def _heads(store: Store) -> list[_Head]:
-    notes = [store.note(name) for name in store.filled_notes(_SHEET)]
-    return [replace(_decode_head(it.data), key=_key_in(it.name)) for it in notes if it]
+    return _heads_named(store, store.filled_notes(_SHEET))
+
+
+def _heads_named(store: Store, names: Iterable[str]) -> list[_Head]:
+    return [replace(_decode_head(it.data), key=_key_in(it.name)) for it in map(store.note, names) if it]
+
+
+def _interim_versions(index: int, store: Store) -> dict[str, Version]:
+    """Of a track's interim maps, by their notes' names."""
+    versions = store.holdings().notes
+    return {name: versions[name] for name in store.filled_notes(f"{_MAP}{index}.") if name in versions}
+
+
+def _around(
+    versions: dict[str, Version], is_wanted: Callable[[Account], bool], store: Store
+) -> tuple[_Head | None, _Head | None] | None:
+    """None if any of those notes has changed."""
+    if not versions.items() <= store.holdings().notes.items():
+        return None
+    names = sorted(versions, key=versions.__getitem__)
+    at = bisect_left(names, True, key=lambda name: not is_wanted(_heads_named(store, [name])[0].account))
+    before, after = _heads_named(store, names[:at][-1:]), _heads_named(store, names[at:][:1])
+    return next(iter(before), None), next(iter(after), None)
 
 
 def _heads_of_format_4(store: Store) -> list[_Head]:
@@ -227,15 +279,23 @@ def _most_needed(heads: list[_Head]) -> list[_Head]:
 
 
 def _drop_unwanted(store: Store) -> None:
-    """The oldest copies beyond the limit, and the parts of those that have been replaced."""
+    """The oldest copies and interim maps beyond the limits, and the parts of those that have been replaced."""
     versions = store.holdings().notes
     names, by_track = store.filled_notes(_SHEET), dict[int, list[_Head]]()
     for head in sorted(_heads(store), key=lambda it: (versions[_name_of(it.key, it.order)], it.key), reverse=True):
         by_track.setdefault(head.order.index, []).append(head)
     kept = {it.key for own in list(by_track.values())[:COPIES_MAX] for it in _most_needed(own)[:_ATTEMPTS_MAX]}
-    begun = {_key_in(name): version for name, version in versions.items() if name.startswith(_SHEET)}
-    unwanted = [it for it in names if _key_in(it) not in kept]
-    for name in store.filled_notes(_PART):
+    parts, interim = store.filled_notes(_PART), store.filled_notes(_MAP)
+    sizes, room = Counter[str](), store.bytes_max // 2
+    for name, size in parts.items():
+        sizes[_key_in(name)] += size
+    for key in map(_key_in, sorted(interim, key=versions.__getitem__, reverse=True)):
+        if room > 0:
+            kept.add(key)
+        room -= sizes[key]
+    begun = {_key_in(name): version for name, version in versions.items() if name.startswith((_SHEET, _MAP))}
+    unwanted = [it for it in (*names, *interim) if _key_in(it) not in kept]
+    for name in parts:
         newest = begun.get(_key_in(name), (0, 0))
         if versions[name] < newest or (versions[name] == newest and _key_in(name) not in kept):
             unwanted.append(name)

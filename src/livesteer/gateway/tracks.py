@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Callable
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -31,10 +32,11 @@ from livesteer.tracks.snapshot import Account
 from livesteer.tracks.tiles import Tiles
 from livesteer.wire import api
 
+_Asked = TypeVar("_Asked")
 _BAND_SAMPLES = 1 << 16  # A station's link carries so many in about a millisecond.
 _BANDS_AT_ONCE = 4
 _BAND_S = 3.0  # A node that takes longer over one is missing.
-_HELD_S = 10.0
+_OFFER_S, _HELD_S = 30.0, 10.0
 _HELD_SAMPLES_MAX = 2 * windows.SAMPLES_MAX
 _POLL_S = 0.05
 _TRIES = 3
@@ -61,25 +63,33 @@ class Tracks:
         self._storing = asyncio.Lock()
 
     async def answer(self, caller: Caller, query: api.Query) -> api.Reply:
-        asked, run_state = _read(query), self._run_state
-        deadline = self._loop.time() + max(query.timeout_s - 0.25, 0.9 * query.timeout_s)
-        if asked.at_step is not None:
-            sheet = self._held_at(asked)
-        elif query.last_kept and (run_state.stuck or not run_state.is_current):
+        asked = arguments_of(query, api.Tracked)
+        is_first = asked.at_step is None
+        sheet = await self.look_up(caller, query, asked, deadline_of(query)) if is_first else self._held_at(asked)
+        return self.show(sheet, query.id, asked)
+
+    async def look_up(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
+        """The track as it is now."""
+        run_state = self._run_state
+        if query.last_kept and (run_state.stuck or not run_state.is_current):
             sheet = await self._from_store(asked, Unavailable(_NO_COPY), last_kept=True)
             await self._store.note_lacks(sheet, query.seen, is_last=True)
         else:
             sheet = await self._ended(asked, query.seen, deadline) or await self._newest(caller, query, asked, deadline)
             await self._store.note_lacks(sheet, query.seen, is_last=sheet.ended)
-        if asked.object not in ("", sheet.order.object):
-            raise BadRequest(f"the track {asked.name!r} is of {sheet.order.object}, not of {brief(asked.object)}")
-        if sheet.lacks and asked.at_step is None and not query.last_kept:
+        if sheet.lacks and not query.last_kept:
             raise Unavailable(
                 f"the last map of the track {asked.name!r} is of step {sheet.account.step}, and lacks the confirmed "
                 f"command {sheet.lacks}; ask with last_kept to accept it"
             )
+        return sheet
+
+    def show(self, sheet: Sheet, id: int, asked: api.Tracked) -> api.Reply:
+        """Some of its rows. It is then held for a while, in case the others are asked for."""
+        if asked.object not in ("", sheet.order.object):
+            raise BadRequest(f"the track {asked.name!r} is of {sheet.order.object}, not of {brief(asked.object)}")
         self._hold(sheet)
-        return sheet.reply(query.id, asked.first_row, asked.stride)
+        return sheet.reply(id, asked.first_row, asked.stride)
 
     def close(self) -> None:
         while self._held:
@@ -99,7 +109,7 @@ class Tracks:
                     continue
                 if self._store.covers(it, wanted.then(0, -1, run_state.applied * it.account.is_paused)) is Cover.WHOLE:
                     return replace(it, ended=run_state.vitals.ended) if run_state.vitals.ended > it.ended else it
-            self._make_room(samples := windows.samples_in(monitor))
+            self.make_room(samples := windows.samples_in(monitor))
             self._fetching += samples
             try:
                 if (sheet := await self._fetch(caller, monitor, seen, deadline)).attempt != attempt:
@@ -117,24 +127,38 @@ class Tracks:
         """Store the maps that ranks have left on their nodes, and ack those. It raises if another try may do more."""
         run_state, store = self._run_state, self._store
         async with self._storing:
-            stored, store.offered = [], await self._offers([]) if run_state.published else []
+            offers, stored = await self._offers([]) if run_state.published else [], []
+            store.offered = [it for it in offers if it.step is None]
             for offer in store.offered:
                 version = version_of(offer.attempt, offer.order.closed_step or 0, True)
                 if await store.version(offer.order, offer.attempt) < version:
-                    if bits.unpack(offer.ranks).bit_count() < offer.size:
+                    if not offer.is_whole:
                         continue
-                    sheet, _ = await self._collect(
-                        offer.order, offer.attempt, snapshot.FINAL, None, deadline, offer.size
-                    )
-                    if not sheet or sheet.missing:
-                        raise Unavailable(f"a node has not sent its share of the track {offer.order.name!r}")
-                    await store.write(await store.mended(sheet), version)
+                    await store.write(await self._offered(offer, snapshot.FINAL, deadline), version)
                 stored.append(offer.key)
             if stored:
                 await self._offers(stored)
                 store.offered = [it for it in store.offered if it.key not in stored]
+            await self._store_interim([it for it in offers if it.step is not None])
 
-    async def _offers(self, stored: list[tuple[int, int]]) -> list[finals.Offer]:
+    async def _store_interim(self, offers: list[finals.Offer]) -> None:
+        """One that lacks a share is given up once a later one is whole, since every rank has then passed its step."""
+        newest = {it.key[:2]: it.key for it in offers if it.is_whole}
+        settled = [it for it in offers if it.key <= newest.get(it.key[:2], ())]
+        for offer in settled:
+            if offer.is_whole and not await self._store.has_interim(offer):
+                sheet = await self._offered(offer, snapshot.INTERIM, self._loop.time() + _OFFER_S)
+                await self._store.write_interim(sheet)
+        if settled:
+            await self._offers([it.key for it in settled])
+
+    async def _offered(self, offer: finals.Offer, reader: int, deadline: float) -> Sheet:
+        sheet, _ = await self._collect(offer.order, offer.attempt, reader, offer.step, deadline, offer.size)
+        if not sheet or sheet.missing:
+            raise Unavailable(f"a node has not sent its share of the track {offer.order.name!r}")
+        return await self._store.mended(sheet)
+
+    async def _offers(self, stored: list[finals.Key]) -> list[finals.Offer]:
         run_state, beyond = self._run_state, self._run_state.everyone.bit_length()
         offers, ranks = await self._tallies.ask_nodes(
             run_state.attempt, finals.OFFERS, {"stored": stored}, _BAND_S, True, beyond
@@ -146,15 +170,15 @@ class Tracks:
     async def _newest(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         while True:
             try:
-                return await self._look_up(caller, query, asked, deadline)
+                return await self._from_ranks(caller, query, asked, deadline)
             except _NotKept:
                 if self._loop.time() > deadline:
                     raise
             await asyncio.sleep(_POLL_S)
 
-    async def _look_up(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
+    async def _from_ranks(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         run_state, seen, name = self._run_state, query.seen, asked.name
-        await self._until(
+        await self.until(
             lambda: (
                 run_state.is_current
                 and (run_state.attempt >= seen.attempt and run_state.applied >= seen.index)
@@ -197,17 +221,17 @@ class Tracks:
         else:
             return None
         if may_change:
-            await self._until(lambda: run_state.is_current or run_state.has_no_ranks, deadline)
+            await self.until(lambda: run_state.is_current or run_state.has_no_ranks, deadline)
         return None if run_state.is_current else sheet
 
     async def _from_store(self, asked: api.Tracked, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
         sheet = await self._store.read(asked.name, asked.order)
         if not sheet or (sheet.order.closed_step is None and not last_kept):
             raise otherwise
-        self._make_room(windows.samples_in(sheet.order))
+        self.make_room(windows.samples_in(sheet.order))
         return sheet
 
-    async def _until(self, condition: Callable[[], bool], deadline: float) -> None:
+    async def until(self, condition: Callable[[], bool], deadline: float) -> None:
         run_state = self._run_state
         while not condition():
             if (is_dead := run_state.dead and run_state.is_current) or self._loop.time() > deadline:
@@ -219,7 +243,7 @@ class Tracks:
         """It starts again if ranks that can be heard are lacking, as when their station has died meanwhile."""
         run_state, tries = self._run_state, 0
         while True:
-            await self._until(lambda: self._is_at_rest() or not run_state.stuck, deadline)
+            await self.until(lambda: self._is_at_rest() or not run_state.stuck, deadline)
             attempt, reader, step = run_state.attempt, snapshot.AT_REST, None
             if not self._is_at_rest():
                 if not (taken := await self._take(caller, monitor, seen, deadline)):
@@ -319,17 +343,22 @@ class Tracks:
         for older in [it for it in self._held if it.order.index == sheet.order.index][:-3]:
             self._held.pop(older).cancel()
 
-    def _make_room(self, samples: int) -> None:
+    def make_room(self, samples: int) -> None:
         if (room := _HELD_SAMPLES_MAX - self._fetching - samples) < 0:
             raise Overloaded("this gateway is busy fetching other large tracks", 1.0)
         while sum([windows.samples_in(it.order) for it in self._held]) > room:
             self._held.pop(next(iter(self._held))).cancel()
 
 
-def _read(query: api.Query) -> api.Tracked:
-    if query.view != api.TRACKED:
+def deadline_of(query: api.Query) -> float:
+    """It leaves time to say why there is no answer."""
+    return asyncio.get_running_loop().time() + max(query.timeout_s - 0.25, 0.9 * query.timeout_s)
+
+
+def arguments_of(query: api.Query, kind: type[_Asked]) -> _Asked:
+    if query.view not in (api.TRACKED, api.KEPT):
         raise BadRequest(f"the run has no view {brief(query.view)}; name an object, or ask for {api.TRACKED}")
     try:
-        return msgspec.convert(query.args, api.Tracked)
+        return msgspec.convert(query.args, kind)
     except msgspec.ValidationError as error:
-        raise BadRequest(f"the arguments of {api.TRACKED} are wrong: {error}") from None
+        raise BadRequest(f"the arguments of {query.view} are wrong: {error}") from None

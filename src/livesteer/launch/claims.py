@@ -73,7 +73,7 @@ class Claims(ExitStack):
                 status = leftover.lstat()
                 ours = status.st_uid == os.getuid() and time.time() - status.st_mtime > SWEEP_AGE_S
                 # One that was made again after a logout is held only through its nodes' folders.
-                if ours and all(_is_unused(it) for it in (leftover, *leftover.iterdir()) if it.is_dir()):
+                if ours and all(is_unused(it) for it in (leftover, *leftover.iterdir()) if it.is_dir()):
                     shutil.rmtree(leftover, ignore_errors=True)
         path = Path(tempfile.mkdtemp(prefix=LOCAL_PREFIX, dir=root))
         self.folder(path)
@@ -81,7 +81,7 @@ class Claims(ExitStack):
         return path
 
 
-def _is_unused(folder: Path) -> bool:
+def is_unused(folder: Path) -> bool:
     if (lock := _lock_folder(folder)) is not None:
         os.close(lock)
     return lock is not None

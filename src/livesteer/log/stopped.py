@@ -7,12 +7,17 @@ import glob
 import logging
 import tempfile
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
+from itertools import chain
 from pathlib import Path
 
+from livesteer.log import bolt, wal
+from livesteer.log.etcd import key_prefix, unpack
+from livesteer.log.etcd_client import Pair
 from livesteer.log.etcd_process import member_folder
 from livesteer.log.member_copy import Reading, Trials
 from livesteer.log.member_disk import Disk
+from livesteer.log.records import Damaged, decode_record, first_link, tag_of
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError, Unavailable
@@ -50,6 +55,38 @@ async def furthest(cluster: Cluster, disks: dict[Path, int], room: Path) -> Asyn
         reading, trials, _ = max(sound, key=lambda it: it[0].rank)
         async with trials.serving(reading) as store:
             yield store, sorted({*range(len(cluster.log.peers))} - present)
+
+
+def records_on(cluster: Cluster, disks: Sequence[Path]) -> list[bytes]:
+    """The log on these disks, read with no etcd: the longest chain among all the records that they were ever offered.
+
+    A record that lost its position has no successor, so only the last is in doubt. There the first offer stands, on the
+    disk that has come furthest. Check the result against the marks.
+    """
+    offered: dict[int, dict[bytes, bytes]] = {}  # by position and tag
+    tails, prefix = {it: wal.read_tail(it) for it in disks}, key_prefix(cluster.log_id)
+    for _, _, data in sorted([(it.term, it.index, data) for data, it in tails.items() if it], reverse=True):
+        for pair in chain(bolt.pairs(data), (Pair(*it) for it in wal.offered_puts(data))):
+            kind, _, number = pair.key.removeprefix(prefix).partition(b"/")
+            with suppress(Damaged):  # Another disk may have it.
+                if pair.value and kind in (b"r", b"p"):
+                    first, records = unpack(pair) if kind == b"p" else (int(number), [pair.value])
+                    for at, record in enumerate(records, first):
+                        offered.setdefault(at, {}).setdefault(tag_of(record), record)
+    reached: list[dict[bytes, bytes]] = [{first_link(cluster.origin): b""}]  # by position: each record's tag and link
+    while reached[-1]:
+        reached.append(links := {})
+        for tag, record in offered.get(position := len(reached) - 1, {}).items():
+            with suppress(Damaged):
+                if (link := decode_record(record, position).link) in reached[-2]:
+                    links[tag] = link
+    if max(offered, default=0) > len(reached) - 1:
+        raise Damaged(f"record {len(reached) - 1} of the command log is damaged on every disk here")
+    log, tag = [], next(iter(reached[-2]))
+    for position in range(len(reached) - 2, 0, -1):
+        log.append(offered[position][tag])
+        tag = reached[position][tag]
+    return log[::-1]
 
 
 def _is_present_members(cluster: Cluster, data: Path, index: int) -> bool:

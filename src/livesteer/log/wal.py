@@ -27,6 +27,7 @@ UNKNOWN_FROM = (3, 7)  # the first release whose format is not known
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
 _SECTOR, _RECORD_BYTES_MAX = 512, 10 << 20
 _CHANGE_OF_MEMBERS, _ADD_VOTER, _REMOVE = 1, 0, 1
+_TRANSACTION, _ON_SUCCESS, _PUT = 6, 2, 2  # fields of a request, of that transaction, and of its operations
 _FIELDS = {_METADATA: {1, 2}, _ENTRY: {1, 2, 3, 4}, _STATE: {1, 2, 3}, _CRC: set(), _SNAPSHOT: {1, 2, 3}}
 
 
@@ -66,16 +67,30 @@ def _varint(value: int) -> bytes:
 
 def fields_of(data: bytes) -> dict[int, Any]:
     """A protobuf message of integers and bytes, by field number."""
-    fields: dict[int, Any] = {}
+    return dict(_fields(data))
+
+
+def _fields(data: bytes) -> Iterator[tuple[int, Any]]:
     at = 0
     while at < len(data):
         key, at = _read_varint(data, at)
         value, at = _read_varint(data, at)
-        if key & 7 == 2:
-            fields[key >> 3], at = data[at : at + value], at + value
-        else:
-            fields[key >> 3] = value
-    return fields
+        yield key >> 3, data[at : at + value] if key & 7 == 2 else value
+        at += value if key & 7 == 2 else 0
+
+
+def offered_puts(data_dir: Path) -> Iterator[tuple[bytes, bytes]]:
+    """The keys and values that transactions were to put, in Raft's order, whether their conditions held or not."""
+    entries: list[tuple[int, bytes]] = []
+    for file in sorted(data_dir.glob("member/wal/*.wal")):
+        for fields in (fields for kind, fields, _, _ in _known_records(file) if kind == _ENTRY):
+            while entries and entries[-1][0] >= fields[3]:
+                entries.pop()
+            entries.append((fields[3], b"" if fields.get(1) else fields.get(4, b"")))
+    for _, request in entries:
+        for number, operation in _fields(fields_of(request).get(_TRANSACTION, b"")):
+            if number == _ON_SUCCESS and (put := fields_of(fields_of(operation).get(_PUT, b""))):
+                yield put[1], put.get(2, b"")
 
 
 def _records(data: bytes) -> Iterator[tuple[int, bytes, int, int]]:

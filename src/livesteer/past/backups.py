@@ -11,7 +11,7 @@ import glob
 import logging
 import sqlite3
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from msgspec import DecodeError
@@ -22,10 +22,10 @@ from livesteer.log.marks import only_copied
 from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import Cluster
-from livesteer.model.errors import Unavailable, UsageError
+from livesteer.model.errors import BadRequest, Unavailable, UsageError
 from livesteer.past.owed import Reach
 from livesteer.past.peers import Peer
-from livesteer.past.store import STEP_MAX, DamagedRow, Store, lacking, path_of, reading_store
+from livesteer.past.store import STEP_MAX, DamagedRow, Store, empty_store, lacking, path_of, reading_store
 from livesteer.tracks import shares
 from livesteer.wire import codec
 from livesteer.wire.past import Holdings, Parcel
@@ -79,6 +79,31 @@ def carry_past(cluster: Cluster, homes: list[Path], copy: Path, attempt: int) ->
         held = [taker.from_files(it, attempt) * (index not in copied) for index, it in enumerate(files)]
         taker.from_files(seeds, attempt)
     return _unread(held)
+
+
+@contextmanager
+def reading_past(folder: Path, cluster: Cluster) -> Iterator[Store]:
+    """All that the stopped gateways have in this folder. It is copied only if no one file has it all."""
+    files, copied = _files_of(cluster, [folder / "runs" / cluster.run_id]), only_copied(folder, cluster)
+    paths = [it for own in (*files, [seed_path(folder, cluster)]) for it in own if it.exists()]
+    with ExitStack() as opened:
+        stores: dict[Path, Store] = {}
+        for path in paths:
+            with suppress(*_UNREADABLE):
+                if store := opened.enter_context(reading_store(path)):
+                    stores[path] = store
+        held = {path: it.holdings() for path, it in stores.items() if not it.is_damaged}
+        by_gateway = [[held[it] for it in own if it in held and at not in copied] for at, own in enumerate(files)]
+        if unread := _unread(by_gateway):
+            raise BadRequest(
+                f"the records and tracks of {unread} are not in {folder}, or are damaged; if the run had any, make a "
+                "backup where they are, with `livesteer backup`, and open that"
+            )
+        whole = [path for path, own in held.items() if not any([lacking(own, it) for it in held.values()])]
+        store = stores[whole[0]] if whole else empty_store(opened)
+        if not whole:
+            _Taker(store).from_files(paths)
+        yield store
 
 
 def _files_of(cluster: Cluster, homes: list[Path]) -> list[list[Path]]:

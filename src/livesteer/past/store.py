@@ -16,7 +16,7 @@ import shutil
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -96,13 +96,18 @@ def reading_store(path: Path) -> Iterator[Store | None]:
         yield Store(database, read_only=True) if has_past else None
 
 
+def empty_store(opened: ExitStack) -> Store:
+    """In a temporary file, which goes when `opened` is closed."""
+    return Store(opened.enter_context(closing(sqlite3.connect(""))))
+
+
 class Store:
     """After any error but DiskFull, close it and open it again."""
 
     def __init__(self, database: sqlite3.Connection, bytes_max: int = STEP_MAX, read_only: bool = False) -> None:
         self.is_damaged = False  # Some of the file's rows are, and so count as not held.
         self._database = database
-        self._bytes_max = bytes_max
+        self.bytes_max = bytes_max
         self._ownership: Ownership | None = None
         self._folder: Path | None = None
         self._turns: Spans = {}
@@ -172,12 +177,15 @@ class Store:
             raise DamagedRow
         return Note(name, self._notes[name], found[0])
 
-    def filled_notes(self, prefix: str) -> list[str]:
-        """The names of those that begin so, and have data."""
-        found = self._database.execute(
-            "SELECT name FROM past_notes WHERE name GLOB ? AND length(data)", (f"{prefix}*",)
-        )
-        return [name for (name,) in found]
+    def filled_notes(self, prefix: str) -> dict[str, int]:
+        """The names of those that begin so, and have data, with their sizes."""
+        query = "SELECT name, length(data) FROM past_notes WHERE name GLOB ? AND length(data)"
+        return dict(self._database.execute(query, (f"{prefix}*",)))
+
+    def check_room(self, parcel: Parcel | None = None) -> None:
+        """Raises DiskFull unless it fits. With no parcel, it does so whenever records would not fit."""
+        if self._folder and not self._has_room(self._folder, parcel):
+            raise DiskFull("the disk is nearly full; free some space, or resume with a smaller --store-size")
 
     def read(self, order: int, attempt: int, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
         """The stretches that have any of these steps, by their first steps. Some may have the same steps."""
@@ -208,8 +216,7 @@ class Store:
     def take(self, parcel: Parcel) -> None:
         if self._ownership and self._ownership.taken:
             raise OSError("another gateway has taken the file over")
-        if self._folder and not self._has_room(self._folder, parcel):
-            raise DiskFull("the disk is nearly full; free some space, or resume with a smaller --store-size")
+        self.check_room(parcel)
         with self._database:
             for note in parcel.notes:
                 self._put(note)
@@ -293,9 +300,10 @@ class Store:
         pages, size = (self._database.execute(f"PRAGMA {it}").fetchone()[0] for it in ("freelist_count", "page_size"))
         return int(pages * size)
 
-    def _has_room(self, folder: Path, parcel: Parcel) -> bool:
-        notes_bytes, free = sum([len(it.data) for it in parcel.notes]), shutil.disk_usage(folder).free
-        if not (parcel.turns or parcel.segments):
+    def _has_room(self, folder: Path, parcel: Parcel | None) -> bool:
+        free = shutil.disk_usage(folder).free
+        if parcel and not (parcel.turns or parcel.segments):
+            notes_bytes = sum([len(it.data) for it in parcel.notes])
             return not notes_bytes or free >= FREE_BYTES_MIN // _NOTES_SHARE + 2 * notes_bytes
         if free >= FREE_BYTES_MIN:
             return True
@@ -337,7 +345,7 @@ class Store:
 
     def _add_turn(self, turn: Turn) -> None:
         data = codec.encode(turn)
-        is_large = self._recent_bytes + len(data) > min(SEGMENT_BYTES_MAX, self._bytes_max // _SEGMENTS_MIN)
+        is_large = self._recent_bytes + len(data) > min(SEGMENT_BYTES_MAX, self.bytes_max // _SEGMENTS_MIN)
         if is_large or len(self._recent) >= SEGMENT_TURNS_MAX:
             self._seal()
         self._write("past_turns", turn.attempt, data)
@@ -370,10 +378,10 @@ class Store:
         self._list_segment(id, segment, size)
 
     def _drop_oldest(self, others_have: bool) -> None:
-        if not others_have and self._sealed_bytes + self._recent_bytes <= self._bytes_max:
+        if not others_have and self._sealed_bytes + self._recent_bytes <= self.bytes_max:
             return
         for last, id in sorted([((it.attempt, it.turns[-1][1] - 1), id) for id, (it, _) in self._segments.items()]):
-            if last > self._notes.get(_DROPPED, (0, 0)) and self._sealed_bytes + self._recent_bytes <= self._bytes_max:
+            if last > self._notes.get(_DROPPED, (0, 0)) and self._sealed_bytes + self._recent_bytes <= self.bytes_max:
                 break
             segment, size = self._segments.pop(id)
             self._sealed_bytes -= size

@@ -29,6 +29,10 @@ class Sheet(Struct, eq=False):
     steps_behind: int = 0  # So many are owed after its last, since it was stopped or is an early copy.
     lacks: int = 0  # The index of the first confirmed command that came after its last step, in a run that is over.
 
+    @property
+    def is_final(self) -> bool:
+        return self.ended or self.order.closed_step is not None
+
     @classmethod
     def unpack(cls, data: bytes) -> Sheet:
         """From a gateway's copy of format 4."""

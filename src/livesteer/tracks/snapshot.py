@@ -2,7 +2,7 @@
 
 A rank keeps one for each gateway, which that gateway asks for at a boundary. It leaves one more, `AT_REST`, when no
 boundary is to come soon. Only the rank's own memory holds the track, so losing these loses nothing. The exception
-is the `FINAL` one, which it leaves as it lets the track go (finals.py).
+is the `FINAL` one, which it leaves as it lets the track go (finals.py), and any `INTERIM` ones (interim.py).
 """
 
 from __future__ import annotations
@@ -21,10 +21,11 @@ from livesteer.model import bits
 from livesteer.model.entries import TRACK
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan, View
+from livesteer.tracks.interim import multiple_at
 from livesteer.tracks.tiles import BLANK, Tiles, bytes_of
 from livesteer.wire import codec
 
-AT_REST, FINAL = -1, -2  # in place of a gateway's number
+AT_REST, FINAL, INTERIM = -1, -2, -3  # in place of a gateway's number
 TAKE, READ = f"{__name__}:Take", f"{__name__}:Read"
 
 _SIZE = struct.Struct("q")
@@ -52,6 +53,11 @@ class Account(Struct, array_like=True):
     unused: float | None = None  # It keeps the places of the next two in stored accounts.
     is_paused: bool = False  # The solver has yet to finish the last step.
     lost: Loss | None = None
+    after: float | None = None  # If it has interim maps: the last multiple that was reached before `step`.
+
+    def is_due(self, args: dict[str, Any]) -> bool:
+        """Whether its last step has an interim map, given its track's arguments."""
+        return self.after is not None and self.after < multiple_at(args, self.step, self.time)
 
     def beside(self, other: Account) -> Account:
         if (other.step, other.index) != (self.step, self.index):
@@ -70,8 +76,8 @@ def path_of(folder: Path, attempt: int, rank: int, track: int, reader: int) -> P
     )
 
 
-def write(path: Path, account: Account, tiles: Tiles, label: bytes = b"") -> None:
-    """Raises OSError if shared memory is full."""
+def write(path: Path, account: Account, tiles: Tiles, label: bytes = b"") -> int:
+    """Returns the size of its tiles. Raises OSError if shared memory is full."""
     head, draft = codec.encode((account, label)), path.with_name(f"draft-{path.name}")
     path.unlink(missing_ok=True)
     try:
@@ -80,6 +86,7 @@ def write(path: Path, account: Account, tiles: Tiles, label: bytes = b"") -> Non
         with room_for(path.parent, size, FOR_REQUESTS), draft.open("wb") as file:
             file.writelines([*tiles.part(), head, _SIZE.pack(len(head))])
         draft.replace(path)
+        return size // 2
     except OSError:
         draft.unlink(missing_ok=True)
         raise

@@ -52,6 +52,8 @@ def params_of(spec: ObjectSpec) -> dict[str, Param]:
         **shared,
         "shape": replace(shared["shape"], max_items=SAMPLES_MAX),
         "min_level": Param(0, low=0, high=spec.levels - 1, type="int", doc="Coarser cells are ignored."),
+        "keep_every": Param(low=1, type="int", nullable=True, doc="Also store the map at each multiple of this step."),
+        "keep_every_time": Param(low=0, type="float", nullable=True, doc="Or at each multiple of this model time."),
     }
 
 

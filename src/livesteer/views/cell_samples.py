@@ -187,12 +187,12 @@ def _reach(domain: Any) -> float:
 
 
 class Probe(_Sampling):
-    """The value at a point, or the values at a list of points."""
+    """The value at a point, or the values at a list of points, which a mapping from names may stand for."""
 
     params: ClassVar = sampling.Probe.params
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        several = sampling.several_points(spec, args.get("at"))
+        several, names = sampling.several_points(spec, args.get("at")), sampling.names_of(args.get("at"))
         args = check(spec, self.params, args | {"at": several[0]} if several else args)
         points, (x0, y0, x1, y1) = several or [args["at"]], spec.domain
         across, up = margin_of(x0, x1), margin_of(y0, y1)
@@ -200,12 +200,14 @@ class Probe(_Sampling):
             if max(x0 - x, x - x1) > across or max(y0 - y, y - y1) > up:
                 raise BadRequest(f"the point {[x, y]} is outside the domain of {spec.name}, {list(spec.domain)}")
         places = "points", np.array(points, np.float64).tobytes()
-        args = self.ask(spec, args | {"several": bool(several)}, places, tiles := _cover_of(spec, places))
+        args = self.ask(
+            spec, args | {"several": bool(several), "names": names}, places, tiles := _cover_of(spec, places)
+        )
         return Plan(args, tiles, len(points), 10 * QUERY_S, SMALL_REPLY_BYTES + 64 * len(points))
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         if args["several"]:
-            return self.unpacked(self.packed(spec, partials, args, silent), -1)
+            return self.unpacked(self.packed(spec, partials, args, silent), -1) | args["names"]
         result, formula = self.unpacked(self.packed(spec, partials, args, silent), ()), resolve(spec, args["field"])
         result = {key: it.item() if isinstance(it, np.ndarray) else it for key, it in result.items()}
         if result.get("mask"):

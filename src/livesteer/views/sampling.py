@@ -11,9 +11,11 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.model import cover, outlines
+from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import check_unrounded, is_blank, resolve
 from livesteer.model.grid import Grid, grid_from
+from livesteer.model.monitors import NAME_CHARS_MAX
 from livesteer.model.params import point_in
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Plan, Result
@@ -61,27 +63,36 @@ def masked(values: np.ndarray, missing: np.ndarray | None) -> dict[str, Any]:
     return {"value": values, "mask": missing}
 
 
-def several_points(spec: ObjectSpec, at: Any) -> list[list[float]] | None:
-    """The checked points, if `at` is a list of them."""
-    if not (at.ndim > 1 if type(at) is np.ndarray else type(at) in _LISTS and at and type(at[0]) in _LISTS):
+def several_points(spec: ObjectSpec, at: Any, most: int = POINTS_MAX) -> list[list[float]] | None:
+    """The checked points, if `at` is a list of them, or has them by name."""
+    if type(at) is dict:
+        if wrong := [it for it in at if not (type(it) is str and it.isprintable() and 0 < len(it) <= NAME_CHARS_MAX)]:
+            raise BadRequest(f"a point's name is a text of 1 to {NAME_CHARS_MAX} characters, not {brief(wrong[0])}")
+        at = list(at.values())
+    elif not (at.ndim > 1 if type(at) is np.ndarray else type(at) in _LISTS and at and type(at[0]) in _LISTS):
         if spec.is_row and type(at) in _LISTS and np.ravel(np.array(at, object))[1:].tolist() not in ([], [0]):
             raise BadRequest(f"{spec.name} is 1-D, so a point is one number; give several as [[x0], [x1]]")
         return None
-    if not 0 < len(at) <= POINTS_MAX:
-        raise BadRequest(f"at may have 1 to {POINTS_MAX} points, not {len(at)}")
+    if not 0 < len(at) <= most:
+        raise BadRequest(f"at may have 1 to {most} points, not {len(at)}")
     return [point_in(spec, point, "each point of at") for point in at]
 
 
-def _cell_at(basis: Basis, grid: Grid, at: list[float]) -> tuple[int, int, int]:
-    x, y, z = grid.index(0, at[0]), grid.index(1, at[1]), grid.index(2, at[2]) if basis.dim == 3 else 0
+def names_of(at: Any) -> dict[str, list[str]]:
+    """For a probe's result, if its points have names."""
+    return {"names": list(at)} if type(at) is dict else {}
+
+
+def cell_at(spec: ObjectSpec, grid: Grid, at: list[float]) -> tuple[int, int, int]:
+    x, y, z = grid.index(0, at[0]), grid.index(1, at[1]), grid.index(2, at[2]) if grid.dim == 3 else 0
     _, _, _, width, height, depth = grid.cells
     if not (0 <= x < width and 0 <= y < height and 0 <= z < depth):
-        raise BadRequest(f"the point {at} is outside the domain of {basis.spec.name}, {list(basis.spec.domain)}")
+        raise BadRequest(f"the point {at} is outside the domain of {spec.name}, {list(spec.domain)}")
     return x, y, z
 
 
 class Probe(PartsView):
-    """The value at a point, or the values at a list of points."""
+    """The value at a point, or the values at a list of points, which a mapping from names may stand for."""
 
     params: ClassVar = {"field": FIELD, "at": _POINT}
     kernel, needs_tiling = formats.PROBE, True
@@ -92,23 +103,24 @@ class Probe(PartsView):
         basis = basis_of(spec)
         args = basis.check(self, args)
         field = basis.fields[args["field"]]
-        x, y, z = _cell_at(basis, grid := field.grid, args["at"])
+        x, y, z = cell_at(spec, grid := field.grid, args["at"])
         reach = args["reach"] = (x, y, z, x + 1, y + 1, z + 1)
         args["question"] = formats.question(reach, formats.NO_BOX, field.name, field.kind, field.flags)
         return Plan(args, grid.cover(reach), None if basis.nested else 1, QUERY_S, SMALL_REPLY_BYTES)
 
     def _plan_several(self, basis: Basis, args: dict[str, Any], points: list[list[float]]) -> Plan:
         """To the kernel they are a line, each of whose segments is one sample."""
+        names = names_of(args["at"])
         args, count, flat = basis.check(self, args | {"at": points[0]}), len(points), (0.0,) * (3 - basis.dim)
         field = basis.fields[args["field"]]
-        cells = np.array([_cell_at(basis, field.grid, it) for it in points])
+        cells = np.array([cell_at(basis.spec, field.grid, it) for it in points])
         segments = [formats.SEGMENT.pack(at, at + 1, *it, *flat, *it, *flat, 0.0, 1.0) for at, it in enumerate(points)]
         reach, lists = [*cells.min(0), *cells.max(0) + 1], formats.lists(segments=b"".join(segments))
         question = formats.question(
             reach, formats.NO_BOX, field.name, field.kind, basis.nested | field.flags, (count, 1, 0, 1), lists
         )
         tiles = int.from_bytes(_native.trace(basis.grid.native, question)[1], "little")
-        args |= {"question": question, "samples": count}
+        args |= {"question": question, "samples": count, "names": names}
         size = SMALL_REPLY_BYTES + 64 * count
         return Plan(args, tiles, None if basis.nested else count, QUERY_S + _POINT_S * count, size)
 
@@ -117,7 +129,7 @@ class Probe(PartsView):
             basis = basis_of(spec)
             field, doubted = basis.fields[args["field"]], doubts(basis, silent)
             samples = picture(basis.geometry, args["question"], partials, doubted, args["samples"], field.kind)
-            return masked(*samples) | {"unit": field.unit}
+            return masked(*samples) | {"unit": field.unit} | args["names"]
         basis, level, twice = basis_of(spec), -1, False
         field, formula = basis.fields[args["field"]], resolve(spec, args["field"])
         grid, kind, unit = field.grid, field.kind, field.unit
@@ -210,6 +222,13 @@ def checked_via(spec: ObjectSpec, via: np.ndarray | None) -> list[list[float]]:
     if via.size > VIA_MAX * axes:
         raise BadRequest(f"via may have {VIA_MAX} points at most; simplify the line")
     return [point_in(spec, point, "via") for point in via.reshape(-1, axes).tolist()]
+
+
+def spaced_along(vertices: Any, samples: int) -> tuple[np.ndarray, np.ndarray]:
+    """How far along a line each of its samples is, and where."""
+    reached = np.append(0, np.linalg.norm(np.diff(vertices, axis=0), axis=1).cumsum())
+    distance = np.linspace(0, reached[-1], samples)
+    return distance, np.column_stack([np.interp(distance, reached, axis) for axis in np.transpose(vertices)])
 
 
 def _segments(vertices: list[list[float]], samples: int) -> tuple[formats.Lists, float]:

@@ -6,6 +6,7 @@ the plan is kept for the next time.
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, ClassVar
 
@@ -65,25 +66,44 @@ class Totals(Several):
         return kept[key][1]
 
     def _plan_each(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        path = builtin_views(spec.kind)[args["how"] or ("area" if args["field"] is None else "sum")].path
-        view, plans = load_view(path), []
-        shared = {name: args[name] for name in ("field", "where") if args[name] is not None}
-        west, east, beyond = spec.domain[0], spec.domain[spec.dim], 1 + 2 * max(map(abs, spec.domain))
-        nowhere = view.plan(spec, shared | {"region": [west, beyond, east, 2 * beyond]}, nodes)
-        names, regions = zip(*features.read(args["regions"], args["by"]), strict=True)
-        for name, region in zip(names, regions, strict=True):
-            try:
-                plans.append(view.plan(spec, shared | {"region": region}, nodes) if region else nowhere)
-            except BadRequest as error:
-                raise BadRequest(f"feature {brief(name)}: {error}") from None
-        return self.together(shared | {"names": list(names)}, path, plans)
+        path = builtin_views(spec.kind)[_view_in(args)].path
+        names, plans = for_each_feature(spec, args, lambda _, own: load_view(path).plan(spec, own, nodes))
+        return self.together(_shared(args) | {"names": names}, path, plans)
 
     def combine(self, spec: ObjectSpec, results: list[dict[str, Any]], args: dict[str, Any]) -> dict[str, Any]:
-        if any(type(it["value"]) is int and abs(it["value"]) > WHOLE_END for it in results):
-            raise BadRequest("totals are float64, which would round whole numbers beyond 2^53; ask about each region")
-        columns = {"name": args["names"]}
-        for key in [it for it in _COLUMNS if all(it in result for result in results)]:
-            columns[key] = np.array([it[key] for it in results], float if key in ("value", "area") else np.int64)
-        if "position" in results[0]:
-            columns["position"] = np.array([it["position"] or [None] * spec.dim for it in results], float)
-        return {"value": columns, "units": {"value": results[0]["unit"]}}
+        return table(spec, args["names"], results)
+
+
+def for_each_feature(
+    spec: ObjectSpec, args: dict[str, Any], work: Callable[[str, dict[str, Any]], Any]
+) -> tuple[list[str], list[Any]]:
+    """The features' names, and what `work` makes of each one's view and arguments."""
+    view, shared, names, made = _view_in(args), _shared(args), [], []
+    west, east, beyond = spec.domain[0], spec.domain[spec.dim], 1 + 2 * max(map(abs, spec.domain))
+    nowhere = work(view, shared | {"region": [west, beyond, east, 2 * beyond]})
+    for name, region in features.read(args["regions"], args["by"]):
+        names.append(name)
+        try:
+            made.append(work(view, shared | {"region": region}) if region else nowhere)
+        except BadRequest as error:
+            raise BadRequest(f"feature {brief(name)}: {error}") from None
+    return names, made
+
+
+def table(spec: ObjectSpec, names: list[str], results: list[dict[str, Any]]) -> dict[str, Any]:
+    if any(type(it["value"]) is int and abs(it["value"]) > WHOLE_END for it in results):
+        raise BadRequest("totals are float64, which would round whole numbers beyond 2^53; ask about each region")
+    columns: dict[str, Any] = {"name": names}
+    for key in [it for it in _COLUMNS if all(it in result for result in results)]:
+        columns[key] = np.array([it[key] for it in results], float if key in ("value", "area") else np.int64)
+    if "position" in results[0]:
+        columns["position"] = np.array([it["position"] or [None] * spec.dim for it in results], float)
+    return {"value": columns, "units": {"value": results[0]["unit"]}}
+
+
+def _view_in(args: dict[str, Any]) -> str:
+    return args["how"] or ("area" if args["field"] is None else "sum")
+
+
+def _shared(args: dict[str, Any]) -> dict[str, Any]:
+    return {name: args[name] for name in ("field", "where") if args[name] is not None}

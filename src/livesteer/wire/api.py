@@ -20,6 +20,7 @@ QUESTIONS_MAX = 64  # One QueryAll may have so many questions.
 CALLS_MAX = 256  # One Group may have so many calls.
 NOTE_CHARS_MAX = 4096
 TRACKED = "tracked"  # This view of the run itself reads a track.
+KEPT = "kept"  # This one reads a track or a record of a window, as of some step.
 
 Step = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 Index = Annotated[int, Meta(ge=1, le=2**62)]
@@ -50,6 +51,7 @@ class Session(Message):
         None  # A restored log gives its own, by which a client can tell if its commands are there.
     )
     release: Release = Release()
+    parent_run_id: str = ""  # A branch gives it.
 
 
 class Moves(Message):
@@ -144,6 +146,16 @@ class Tracked(Struct, forbid_unknown_fields=True):
     order: Index | None = None  # It is given for an earlier track of that name.
 
 
+class Kept(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's own view `kept`. A track's further rows are asked for as those of `tracked` are."""
+
+    name: str
+    object: str
+    at_step: Step | None = None
+    at_time: float | None = None
+    order: Index | None = None
+
+
 class Question(Struct, frozen=True, forbid_unknown_fields=True):
     object: str
     view: str
@@ -235,6 +247,7 @@ class Reply(Message):
     ended: bool = False  # True if this is the run's last step.
     ordinal: int = 0  # The attempt has published so many steps, up to this one. Their numbers may jump.
     run_id: str = ""  # It is never sent. The Python client fills it in on arrival.
+    parent_run_id: str = ""  # So it does this.
 
 
 class Replies(Message):
@@ -475,6 +488,8 @@ class Series(Message):
     newest: Recorded | None = None  # The last row's whole reply says where the samples are.
     earlier: list[int] = []  # The records with these indices had the same name before it.
     ids: Any = None  # These are the points that the second axis of `values` runs over, if it runs over points.
+    run_id: str = ""  # These two are as in a Reply.
+    parent_run_id: str = ""
 
 
 class ListAlarms(Message):
@@ -679,6 +694,8 @@ class Failure(Message):
         if self.code == errors.Conflict.code:
             return errors.Conflict(self.message, self.entries)
         kinds = (errors.BadRequest, errors.Resumed, errors.Unauthorized, errors.RankDied, errors.Ended)
+        if self.code == errors.Incomplete.code:
+            return errors.Incomplete(self.message)
         return {kind.code: kind for kind in kinds}.get(self.code, errors.Unavailable)(self.message)
 
 

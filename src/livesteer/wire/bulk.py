@@ -153,6 +153,7 @@ class Manifest(Message, frozen=True):
     columns: list[tuple[int, ...]] | None = None  # as in a portion, if there is none
     run_id: str = ""
     max_level: int | None = None  # if the mesh may have finer levels than this, which were not gathered
+    parent_run_id: str = ""  # It is never sent. The client fills it in.
 
     @property
     def dtypes(self) -> dict[str, np.dtype]:

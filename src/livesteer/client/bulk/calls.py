@@ -14,6 +14,7 @@ from time import monotonic
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer import export
 from livesteer.client import arguments
@@ -156,6 +157,7 @@ class _Gather:
     def pin(self) -> Transfer:
         remote, session = self._remote, self._session
         manifest = remote.pin(self._request(seen=session.seen, store=self.store), self._timeout_s)
+        manifest = replace(manifest, parent_run_id=session.welcome.parent_run_id)
         if manifest.missing and not self.allow_partial:
             release(remote, manifest)
             raise incomplete(manifest, manifest.missing)

@@ -36,6 +36,7 @@ def describe(manifest: bulk.Manifest) -> dict[str, Any]:
         **({"fields": list(units.items())} if several else {"field": manifest.fields[0], "unit": only(units)}),
         "region": manifest.region,
         "run_id": manifest.run_id,
+        **({"parent_run_id": manifest.parent_run_id} if manifest.parent_run_id else {}),
         "attempt": manifest.attempt,
         "step": mark.step,
         "time": mark.time,
@@ -68,8 +69,6 @@ class Gathered(Fields):
     array, or a Zarr array for a store. `patches` has their level, lo, hi and rank; for points, id, position and rank.
     """
 
-    run_id = ""  # A store that an earlier release wrote doesn't name its run.
-
     def __init__(
         self, facts: dict[str, Any], patches: np.ndarray, values: dict[str, Any], missing: list[api.Gap]
     ) -> None:
@@ -78,6 +77,18 @@ class Gathered(Fields):
         self.stagger = sum([1 << "xyz".index(axis) for axis in facts.get("staggered", ())])
         self.run_id, self.attempt, self.index = facts.get("run_id", ""), facts["attempt"], facts["index"]
         self.complete, self.max_level = not missing, facts.get("max_level")
+        self.parent_run_id = facts.get("parent_run_id", "")
+        self._readers: dict[str, Any] = {}  # By field, for those that are in a store.
+
+    def _read(self, field: str, number: int, cells: slice, layers: slice) -> np.ndarray:
+        if not isinstance(value := self.values[field], np.ndarray):
+            if field not in self._readers:
+                from livesteer.client.bulk.zarr_reader import PlainCells
+
+                self._readers[field] = PlainCells.suits(value) and PlainCells(value)
+            if reader := self._readers[field]:
+                return reader.read(cells)
+        return super()._read(field, number, cells, layers)
 
     def __len__(self) -> int:
         return len(self.patches)
@@ -114,17 +125,20 @@ class Gathered(Fields):
         """One patch's cells, as ([z,] y, x)."""
         return self.cells(self.field, range(len(self))[number])
 
-    def save(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
-        """As GeoTIFF (.tif), NetCDF (.nc) or VTKHDF (.vtkhdf), by the name's suffix."""
-        export.save_fields(self, path, overwrite)
+    def save(self, path: str | os.PathLike[str], overwrite: bool = False, level: int | None = None) -> None:
+        """As GeoTIFF (.tif), NetCDF (.nc) or VTKHDF (.vtkhdf), by the name's suffix. `level` is as for `to_xarray`."""
+        export.save_fields(self, path, overwrite, level=level)
 
     def to_vtkhdf(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
         """Save as an AMR data set that ParaView opens."""
         export.save_fields(self, path, overwrite, suffix=".vtkhdf")
 
-    def to_xarray(self) -> Any:
-        """A Dataset: a mesh's selected cells on a regular grid at their finest level, or the points by id."""
-        return export.to_dataset(self)
+    def to_xarray(self, level: int | None = None) -> Any:
+        """A Dataset: a mesh's selected cells on a regular grid, whose values are read as they are used, or the points.
+
+        The grid is that of `level`, or else of the finest level that was gathered. Finer cells are averaged.
+        """
+        return export.to_dataset(self, level)
 
     def to_yt(self, length_unit: str | None = None, time_unit: str | None = None) -> Any:
         """A yt data set, with each field as ("stream", name). Lengths and time are in the mesh's units by default."""

@@ -24,6 +24,7 @@ import numpy as np
 
 from livesteer.client.bulk.gathered import FORMATS, Gathered, Sink, allocate, array_names, describe, stretch, units_in
 from livesteer.client.bulk.transfer import Chunk
+from livesteer.export.fields import run_attrs
 from livesteer.export.files import check_free
 from livesteer.log.disk import sync_folder as sync  # it syncs a file too
 from livesteer.model.errors import BadRequest, Unavailable
@@ -236,7 +237,8 @@ class ZarrSink(Sink):
             )[...] = column
 
     def _label(self, store: Path) -> None:
-        _zarr().open_group(store, mode="r+").attrs[ATTRIBUTE] = describe(self.manifest)
+        facts = {ATTRIBUTE: describe(self.manifest), "step": self.manifest.mark.step} | run_attrs(self.manifest)
+        _zarr().open_group(store, mode="r+").update_attributes(facts)
         sync(store / "zarr.json")
         sync(store)
 

@@ -88,6 +88,11 @@ class RunPosition:
         return next((it for it in listed if it.stopped_step is not None and it.index == index), None)
 
     @property
+    def saw_the_end(self) -> bool:
+        """Whether the store has the last step of the newest attempt. Otherwise that may have gone on unheard."""
+        return self._reach.attempt == self.attempt and self._reach.has_stopped
+
+    @property
     def is_catching_up(self) -> bool:
         """Whether the ranks have yet to repeat logged commands, which may be monitors."""
         run_state = self._run_state

@@ -19,7 +19,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.model.coordinates import brief
-from livesteer.model.entries import ALARM, BACKLOG_MAX, RECORD
+from livesteer.model.entries import ALARM, BACKLOG_MAX, RECORD, TRACK
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.monitors import NOUNS, Monitor
 from livesteer.model.params import offer
@@ -27,6 +27,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.past import series
 from livesteer.past.owed import Owed, Reach
 from livesteer.past.peers import Copies
+from livesteer.past.store import STEP_MAX
 from livesteer.tree.children import Children
 from livesteer.wire import api, codec, tree
 from livesteer.wire.tasks import keep_running
@@ -40,6 +41,7 @@ _DRAIN_S = 1.0  # A read waits this long for steps that are on their way.
 _LOG_S = 0.5  # A read that can do without the log waits this long for it.
 _STALLED_S = 2.0
 _LAST_TURNS_S_MAX = 25.0
+_TIME_MAX = 1e100
 _NAMED_MAX = 5  # records in one problem
 
 
@@ -53,10 +55,11 @@ class Past:
         children: Children,
         recorder: Recorder,
         hear_nodes: Callable[[], Awaitable[object]],
+        copies: Copies | None = None,
     ) -> None:
         self._log, self._run_state = log, recorder.run_state
         self._hear_nodes = hear_nodes
-        self.copies = Copies(cluster, index, folder, is_from_start=not log.with_orders)
+        self.copies = copies or Copies(cluster, index, folder, is_from_start=not log.with_orders)
         self.run_position = RunPosition(log, self._run_state, self.copies)
         self.coverage = Coverage(log, self._run_state, self.run_position)
         self._book = Book(log, self.run_position, self.coverage)
@@ -170,6 +173,8 @@ class Past:
             found, newest = await self.copies.read(lambda store: series.read_series(store, subject, request))
         found.newest = api.Recorded(0, newest, question, await self._spec_of(question.object)) if newest else None
         found.earlier = earlier
+        if question.view == "probe" and isinstance(at := question.args.get("at"), dict):
+            found.columns = tuple(at)
         return found
 
     async def read_book(self) -> Book:
@@ -177,6 +182,16 @@ class Past:
         await self._catch_up()
         await self._book.follow_log()
         return self._book
+
+    async def reach(self) -> Reach:
+        """The newest step that the monitors may have been given."""
+        run_state = self._run_state
+        if run_state.is_current and not run_state.vitals.paused:
+            return Reach(run_state.attempt, run_state.step, run_state.time, run_state.is_idle, run_state.vitals.ended)
+        await self.run_position.load()
+        reach = self.run_position.reach(self.collector.is_heard, self._finisher.answered)
+        is_known = run_state.is_current or reach.has_ended or self.run_position.saw_the_end
+        return reach if is_known else Reach(reach.attempt, STEP_MAX, _TIME_MAX)
 
     async def newest_named(self, name: str) -> Monitor | None:
         """By the ranks' list or, with no ranks, by what this gateway has read of the log."""
@@ -212,23 +227,28 @@ class Past:
             await self.run_position.load()
 
     def _find(self, request: api.ReadSeries | api.ReadRecorded) -> tuple[Placed, list[int]]:
-        """The one that is asked for, or else the newest of that name that had begun by then. With those before it."""
         if not (named := self._book.kept_views(request.name)):
             names = list(filter(self._book.kept_views, self._book.by_name))
             raise BadRequest(f"there is no record named {brief(request.name)}; {offer('records', names)}")
-        indices = [it.index for it in named]
-        if request.order is not None and request.order not in indices:
-            raise BadRequest(f"the records named {request.name!r} are the monitors {indices[-8:]}, not {request.order}")
-        step, time = (
-            (request.until_step, None) if isinstance(request, api.ReadSeries) else (request.at_step, request.at_time)
-        )
+        if isinstance(request, api.ReadSeries):
+            return self.choose(named, request.order, request.until_step, None)
+        return self.choose(named, request.order, request.at_step, request.at_time)
+
+    def choose(
+        self, named: list[Placed], order: int | None, step: int | None, time: float | None
+    ) -> tuple[Placed, list[int]]:
+        """The one that is asked for, or else the newest of that name that had begun by then. With those before it."""
+        indices, name = [it.index for it in named], named[0].command.args["name"]
+        noun = NOUNS[TRACK if named[-1].command.name == TRACK else RECORD]
+        if order is not None and order not in indices:
+            raise BadRequest(f"the {noun}s named {name!r} are the monitors {indices[-8:]}, not {order}")
         begun = [it for it in named if (step is None or it.step <= step) and (time is None or not it.time > time)]
-        if not request.order and len(begun) > 1 and not self._book.counts(begun[-1].index, begun[-1].step):
+        if not order and len(begun) > 1 and not self._book.counts(begun[-1].index, begun[-1].step):
             raise Unavailable(
-                f"the resumed run has yet to reach step {begun[-1].step}, where the newest record named "
-                f"{request.name!r} begins; wait for that, or give one of the monitors {indices[-8:]} as order"
+                f"the resumed run has yet to reach step {begun[-1].step}, where the newest {noun} named "
+                f"{name!r} begins; wait for that, or give one of the monitors {indices[-8:]} as order"
             )
-        at = indices.index(request.order or (begun or named[:1])[-1].index)
+        at = indices.index(order or (begun or named[:1])[-1].index)
         return named[at], indices[:at]
 
     def _subject(self, reach: Reach, placed: Placed) -> series.Subject:

@@ -9,6 +9,7 @@ from livesteer.model.monitors import Monitor
 from livesteer.model.view import blame
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.collectives.exchange import exchange
+from livesteer.tracks.interim import multiple_at, multiple_before
 from livesteer.tracks.snapshot import Account
 from livesteer.tracks.tiles import Tiles
 
@@ -20,6 +21,14 @@ class Track:
         self.order = order
         self.tiles = Tiles(order.args["how"], order.args["shape"])
         self.account = Account(order.step, index=order.index)
+
+    def begin_step(self, time: float) -> None:
+        """Of a track with interim maps, before the step is folded."""
+        account, order = self.account, self.order
+        if account.time is None and account.step == order.step:
+            account.after = multiple_before(order.args, order.step, time)
+        else:
+            account.after = multiple_at(order.args, account.step, time if account.time is None else account.time)
 
     def miss(self, why: str) -> None:
         """Of a step that no rank folds."""

@@ -30,7 +30,7 @@ from livesteer.rank.monitors.duties import Duty, Mark, PiecesOf
 from livesteer.rank.monitors.sampler import Sampler, samplers_of
 from livesteer.rank.monitors.track import Track, homes_of
 from livesteer.rank.objects.catalogue import Objects
-from livesteer.tracks import finals, snapshot, windows
+from livesteer.tracks import finals, interim, snapshot, windows
 from livesteer.tracks.shares import Shelf
 from livesteer.tracks.snapshot import Account, Loss
 from livesteer.tracks.tiles import FRESH, USED, bytes_of
@@ -52,6 +52,8 @@ class Tracks(Duty):
         self._shelf = shelf
         self._kept: dict[int, Track] = {}  # By index. It has the last few that were forgotten too.
         self._live: list[Track] = []
+        self._keeping: list[Track] = []  # The live ones that have interim maps.
+        self._waiting = interim.Waiting()
         self._samplers: list[Sampler] = []
         self._node: Node | None = None
         self._files: dict[int, set[Path]] = {}  # The snapshots of each.
@@ -74,6 +76,7 @@ class Tracks(Duty):
         )
         if (live := [self._kept[it.index] for it in self.orders.of(TRACK) if it.is_served]) != self._live:
             self._live, self._samplers = live, samplers_of(live, self.objects, self.comm)
+            self._keeping = [it for it in live if interim.has_maps(it.order.args)]
         for index in self._files.keys() - self._kept.keys():
             for path in self._files.pop(index):
                 path.unlink(missing_ok=True)
@@ -82,6 +85,8 @@ class Tracks(Duty):
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
         step, time, index, _ = mark
         sweeps = pieces_of and self.comm.size > 1 and self.orders.published % _SWEEP_STEPS == _SWEEP_STEPS - 1
+        for track in self._keeping:
+            track.begin_step(time)
         for sampler in self._samplers:
             if sweeps:
                 sampler.age_tiles()
@@ -89,6 +94,10 @@ class Tracks(Duty):
                 sampler.time_fetches(pieces_of, self.laps)
             sampler.serve(step, time, index, pieces_of)
             self.laps.end(sampler.lap)
+        for track in self._keeping:
+            if node and track.account.is_due(track.order.args):
+                self._leave_interim(node, track)
+                self.laps.end(track.order.index)
         if sweeps:
             self._sweep()
         return False
@@ -137,6 +146,14 @@ class Tracks(Duty):
                 error.strerror,
             )
 
+    def _leave_interim(self, node: Node, track: Track) -> None:
+        offer = finals.Offer(node.attempt, track.order, self.comm.size, step=track.account.step)
+        path = finals.interim_folder(node.folder, offer.key) / str(self.comm.rank)
+        with contextlib.suppress(OSError):  # Whoever asks for this map is told that it was lost.
+            path.parent.parent.mkdir(exist_ok=True)
+            path.parent.mkdir(exist_ok=True)
+            self._waiting.add(path, _write(node, path, track, codec.encode(offer)))
+
     def rest(self) -> None:
         for index in self._kept:
             try:
@@ -151,6 +168,8 @@ class Tracks(Duty):
             for track in self._live:
                 trials.enter_context(track.tiles.on_trial())
                 track.account.is_paused = True
+            for track in self._keeping:
+                track.begin_step(mark[1])
             for sampler in self._samplers:
                 sampler.serve(*mark[:3], pieces_of)
             self.rest()
@@ -203,10 +222,10 @@ class Tracks(Duty):
                 track.send_home(self.comm, numbers)
 
 
-def _write(node: Node, path: Path, track: Track, label: bytes = b"") -> None:
+def _write(node: Node, path: Path, track: Track, label: bytes = b"") -> int:
     """A final map has no later chance, so near the memory limit the rank gives up its frames for it at once."""
     try:
-        snapshot.write(path, track.account, track.tiles, label)
+        return snapshot.write(path, track.account, track.tiles, label)
     except NoRoom:
         node.give_way(at_once=True)
-        snapshot.write(path, track.account, track.tiles, label)
+        return snapshot.write(path, track.account, track.tiles, label)
