@@ -13,6 +13,16 @@ It used the kernels for one thing: turning the nodes' packed parts into a window
 | The gateway unpacks for every client | Not built. Unpacking was moved to clients to spare the gateway, and the main job would pay again |
 | **The gateway unpacks for light clients only** | Kept. It already does so for HTTP (`packed=False`), so this took one line, and a full client sends and gets the same bytes as before |
 
+One client asked a paused Saltmarsh for 300 windows of 200 by 320, each of a new region. The three clients took turns, three times, on eight quiet cores and a Unix socket.
+
+| Client | Import | Median wait | p99 | The gateway's CPU for each |
+|---|---|---|---|---|
+| Full, before | 0.23 to 0.25 s | 1.47 to 1.69 ms | 2.2 to 2.5 ms | 0.70 to 0.81 ms |
+| Full, after | 0.21 to 0.23 s | 1.48 to 1.82 ms | 1.9 to 3.5 ms | 0.71 to 0.80 ms |
+| Light | 0.21 to 0.22 s | 1.59 to 1.87 ms | 2.0 to 3.0 ms | 0.91 to 1.01 ms |
+
+Probes took 0.9 to 1.2 ms in all three. Over a real link the light client's windows are also larger, which was not timed.
+
 ## Packaging
 
 | Option | Outcome |

@@ -271,6 +271,7 @@ class Object(Declared):
     def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step. `region` selects a part.
 
+        `max_level` leaves out the detail of finer levels, for a preview.
         `out` is a file to write, which `overwrite` lets it replace, and `by_nodes` has the nodes write a Zarr store.
         `timeout` is how long to wait while nothing makes progress. `allow_partial` goes without the nodes that can't
         be reached at the start and lists them in `missing`, but not with `out`. `last_kept` accepts the last kept step
