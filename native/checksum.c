@@ -2,7 +2,6 @@
 #include "kernels.h"
 
 #define CELLS 64
-#define PACKED_BYTES_MIN 64 /* shorter rows are not worth a call each */
 
 INLINE uint64_t mix_bits(uint64_t bits) {
     bits = (bits ^ bits >> 32) * 0x9e3779b97f4a7c15;
@@ -103,42 +102,4 @@ PyObject *py_digest(PyObject *module, PyObject *args) {
     uint64_t sum = fits && view.len ? digest_cells(&view, count ? rows : NULL) : 0;
     PyBuffer_Release(&view);
     return fits ? PyLong_FromUnsignedLongLong(sum) : PyErr_Format(PyExc_ValueError, "digest needs a flag for each row");
-}
-
-/* The bytes in each row of an array whose rows have no gaps, or else 0. */
-static Py_ssize_t packed_row_bytes(const Py_buffer *view) {
-    Py_ssize_t size = view->itemsize;
-    for (int axis = view->ndim - 1; axis > 0; size *= view->shape[axis--])
-        if (view->strides[axis] != size) return 0;
-    return size;
-}
-
-/* Comparing bytes is four times as quick as two digests. Those settle any difference, which may be only in padding. */
-static bool are_same(const Py_buffer *one, const Py_buffer *other, const char *rows) {
-    Py_ssize_t size = packed_row_bytes(one), row = 0;
-    if (size >= PACKED_BYTES_MIN && size == packed_row_bytes(other))
-        for (; row < one->shape[0]; row++) {
-            const char *cells = (const char *)one->buf + row * one->strides[0];
-            if ((!rows || rows[row]) && memcmp(cells, (const char *)other->buf + row * other->strides[0], size)) break;
-        }
-    return row == one->shape[0] || digest_cells(one, rows) == digest_cells(other, rows);
-}
-
-PyObject *py_same_cells(PyObject *module, PyObject *args) {
-    PyObject *first, *second, *result = NULL;
-    const char *rows;
-    Py_ssize_t count;
-    Py_buffer one = {0}, other = {0};
-    if (PyArg_ParseTuple(args, "OOy#", &first, &second, &rows, &count) &&
-        !PyObject_GetBuffer(first, &one, PyBUF_STRIDES) && !PyObject_GetBuffer(second, &other, PyBUF_STRIDES)) {
-        if (!one.ndim || !one.strides || (count && count != one.shape[0]))
-            PyErr_SetString(PyExc_ValueError, "same_cells needs a flag for each row");
-        else if (one.ndim != other.ndim || !other.strides || one.itemsize != other.itemsize ||
-                 memcmp(one.shape, other.shape, one.ndim * sizeof *one.shape))
-            result = Py_NewRef(Py_False);
-        else
-            result = PyBool_FromLong(!one.len || are_same(&one, &other, count ? rows : NULL));
-    }
-    PyBuffer_Release(&one), PyBuffer_Release(&other);
-    return result;
 }

@@ -79,13 +79,13 @@ PyObject *py_set_timer(PyObject *module, PyObject *const *args, Py_ssize_t given
 PyObject *py_held_s(PyObject *module, PyObject *unused);
 PyObject *py_queued_s(PyObject *module, PyObject *unused);
 PyObject *py_stream(PyObject *module, PyObject *args);
+PyObject *py_stream_owned(PyObject *module, PyObject *args);
 PyObject *py_spans(PyObject *module, PyObject *arrays);
 PyObject *py_watch_sigterm(PyObject *module, PyObject *unused);
 PyObject *py_take_sigterm(PyObject *module, PyObject *unused);
 PyObject *py_guard_forks(PyObject *module, PyObject *ranges);
 PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_digest(PyObject *module, PyObject *args);
-PyObject *py_same_cells(PyObject *module, PyObject *args);
 
 /* An attribute's name, made once. Python finds an interned one in its caches, with no hashing. NULL on failure. */
 #define NAME(text)                                                                                                     \

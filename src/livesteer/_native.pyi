@@ -134,6 +134,9 @@ def overlap(boxes: _Buffer, /) -> tuple[int, int] | None:
 def stream(to: np.ndarray | memoryview, source: np.ndarray, rows: np.ndarray = ..., /) -> None:
     """Copy between contiguous arrays of one size and order, past the caches. `rows` lists the source's, as int64."""
 
+def stream_owned(to: np.ndarray | None, source: np.ndarray, owned: np.ndarray | bytes, digests: bool, /) -> int:
+    """As `stream`, for the rows that are flagged, or with no flags for all. If it `digests`, it returns their digest."""
+
 def spans(arrays: Sequence[np.ndarray], /) -> bytes:
     """The first address of each array that has any cells, and the one after its last, as int64."""
 
@@ -178,9 +181,6 @@ def checksum(array: np.ndarray, rows: bytes, ghosts: _ByAxis, seed: int, cells: 
 
     `cells`, of 512 bytes, is given their bits.
     """
-
-def same_cells(one: np.ndarray, other: np.ndarray, rows: bytes, /) -> bool:
-    """Whether both have one shape and item size, and the same bits in the cells that `digest` would read."""
 
 def digest(array: np.ndarray, rows: bytes, /) -> int:
     """Of every cell in the rows whose flags are set, or with no flags in all. It doesn't depend on the strides."""

@@ -43,3 +43,27 @@ def test_listed_rows_are_copied_end_to_end(width):
             stream(to, source, rows)
     with pytest.raises(ValueError, match="one size"):
         stream(to[:3], source, rows)
+
+
+@pytest.mark.parametrize("width", [1, 3, 1296, 40_001])
+def test_only_owned_rows_need_be_copied_and_their_digest_is_the_same_with_no_copy(width):
+    source, owned = noise(40 * width, 1).reshape(40, width), noise(40, 2) > 60
+    found = copying.copy(to := np.zeros_like(source), source, owned, digests=True)
+    assert np.array_equal(to[owned], source[owned]) and found == copying.digest(source, owned)
+    assert to.nbytes < 1 << 18 or not to[~owned].any()
+
+
+@pytest.mark.parametrize("dtype", ["f8", "u1"])
+@pytest.mark.parametrize("shape", [(6,), (6, 3), (6, 8, 9), (6, 700)])
+def test_a_digest_shows_a_change_or_a_move_in_any_owned_row_and_in_no_other(dtype, shape):
+    array, owned = np.ones(shape, dtype), bytes([1, 1, 0, 1, 1, 1])
+    expected, found = copying.digest(array, owned), set()
+    for cell in np.ndindex(shape):
+        changed = array.copy()
+        changed[cell] += 1
+        assert (copying.digest(changed, owned) == expected) == (cell[0] == 2)
+        assert copying.digest(np.asfortranarray(changed), b"") != copying.digest(np.asfortranarray(array), b"")
+        found.add(copying.digest(changed, b""))
+    assert len(found) == array.size
+    with pytest.raises(ValueError, match="a flag for each row"):
+        copying.digest(array, owned[1:])

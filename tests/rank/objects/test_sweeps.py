@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from livesteer import Field
-from livesteer._native import digest, same_cells
+from livesteer._native import digest
+from livesteer.frames import copying
 from livesteer.rank.objects import sweep
 from livesteer.rank.publishing import publisher, showing
 from tests.frames.scene import Scene, field
@@ -175,8 +176,8 @@ def test_the_sweep_reads_no_more_than_its_rate_and_its_time_is_set_apart(tmp_pat
 @pytest.mark.parametrize("sharers", [1, 4.5])
 def test_a_core_compares_no_more_than_4_mb_of_static_fields_a_second(tmp_path, clock, monkeypatch, sharers):
     scene, _ = settled(tmp_path, clock, "stack", 2 * CELLS)
-    scene.writer.sharers, read = sharers, []
-    monkeypatch.setattr(showing, "same_cells", lambda *given: read.append(given[0].nbytes) or same_cells(*given))
+    scene.writer.sharers, read, real = sharers, [], copying.digest
+    monkeypatch.setattr(copying, "digest", lambda *given: read.append(given[0].nbytes) or real(*given))
     for _ in frames(clock, 10 * sharers):
         scene.publish()
     assert sum(read) / 10 <= 1.1 * 4e6
@@ -203,17 +204,3 @@ def test_a_digest_shows_any_change_or_move_in_its_rows_whatever_the_strides(dtyp
         for changed in (array.copy("C"), array.copy("F")):
             changed[cell] += 1
             assert (digest(changed, rows) == expected) == (cell[0] == 2)
-
-
-@pytest.mark.parametrize("dtype", ["f8", "u1"])
-@pytest.mark.parametrize("shape", [(6,), (6, 3), (6, 8, 9)])
-@pytest.mark.parametrize("orders", ["CC", "CF", "FF"])
-def test_two_arrays_have_the_same_cells_unless_one_differs_in_a_chosen_row(dtype, shape, orders):
-    array, rows = np.ones(shape, dtype, orders[0]), bytes([1, 1, 0, 1, 1, 1])
-    assert same_cells(array, array.copy(orders[1]), b"") and not same_cells(array, array[:5], b"")
-    for cell in np.ndindex(shape):
-        changed = array.copy(orders[1])
-        changed[cell] += 1
-        assert same_cells(array, changed, rows) == (cell[0] == 2) and not same_cells(array, changed, b"")
-    with pytest.raises(ValueError, match="a flag for each row"):
-        same_cells(array, array, rows[1:])

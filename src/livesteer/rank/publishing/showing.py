@@ -2,7 +2,7 @@
 
 A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
 A fresh frame leaves out the copied fields that nobody is reading, and their bindings are then not even asked.
-A table is left as it is until it is set. So is the copy of a static array, with which each frame compares every cell.
+A table is left as it is until it is set. So is the copy of a static array, while a digest of every cell stays the same.
 
 Naming an array trusts the solver to say when it writes. That is audited. Every cell of a small static field is compared
 at each frame, and so is every cell of a shared array in the first frames that name it. Otherwise a sample of cells
@@ -21,7 +21,7 @@ from typing import Any
 import numpy as np
 from msgspec import Raw, Struct, msgpack
 
-from livesteer._native import UNTIL_DROPPED, checksum, digest, pack, same_cells
+from livesteer._native import UNTIL_DROPPED, checksum, digest, pack
 from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import Buffer, Pool
@@ -85,7 +85,7 @@ class Showing:
         self._ghosts = {field: owner.spec.ghosts_of(field) for field in owner.stored}
         self._frames, self._thorough = 0, True
         self.stretches: list[Stretch] = []  # to be compared at the next frame or call of `writing`
-        self._copies: dict[str, np.ndarray] = {}  # of static fields
+        self._copies: dict[str, int] = {}  # Each static field that is copied had this digest then.
         self._digests: dict[str, dict[int, int]] = {}  # of the stretches of static fields that are lent
         self._named_in_place: dict[str, int] = {}  # How many frames have named each field so, until its probation ends.
         self._unreadable: set[str] = set()  # The fields that have an error in `share`.
@@ -293,7 +293,7 @@ class Showing:
         return Ref(buffer.slot, buffer.generation, form, b"", None, None, True, self._pool.editions[buffer.slot])
 
     def _copy(self, field: str, array: Any, serial: int) -> Ref:
-        owner, buffer, starts = self._owner, None, None
+        owner, buffer, starts, found = self._owner, None, None, None
         if not isinstance(array, np.ndarray):
             assert isinstance(owner, Mesh)
             starts, size = owner.packing(field)
@@ -302,17 +302,20 @@ class Showing:
         elif array.nbytes > INLINE_BYTES:
             # Keeping the order of Fortran arrays makes their copy a plain one too.
             buffer, copy = self._take(array.shape, array.dtype, array.strides if array.flags.fnc else None, serial)
-            copying.copy(copy, array)
+            is_static = field in owner.static and field not in self.distrusted
+            if is_static and array.flags.forc and not self._pool.is_in_place(array):
+                found = copying.copy(copy, array, self._owned_in(array), True)
+            else:
+                copying.copy(copy, array, self._owned_in(array))
         if buffer:
             form = encode_form(buffer.slot, buffer.committed, 0, copy.dtype, copy.shape, copy.strides)
             ref = Ref(buffer.slot, buffer.generation, form, b"", starts)
         else:
             ref = _inline(array)
-        is_static = field in owner.static and field not in self.distrusted
-        if is_static and buffer and starts is None and array.flags.forc and not self._pool.is_in_place(array):
+        if found is not None:
             self._hold(field, buffer)
             self._samples.pop(field, None)
-            self._copies[field] = copy
+            self._copies[field] = found
             owner.unchanged.add(field)
         elif buffer:
             self._pool.drop(buffer)
@@ -333,7 +336,7 @@ class Showing:
 
     def _is_as_copied(self, field: str, array: np.ndarray) -> bool:
         """One that has changed with no edit may well do so at every step, so it is not compared again."""
-        if same_cells(array.ravel("K")[None], self._copies[field].ravel("K")[None], b""):
+        if array.flags.forc and copying.digest(array, self._owned_in(array)) == self._copies[field]:
             return True
         self.distrusted.add(field)
         return False
@@ -387,6 +390,11 @@ class Showing:
             found = self._digests[field].setdefault(number, found)
         self.stretches.append(Stretch(field, cells, owned, buffer, buffer.generation, found))
         return STRETCH_BYTES
+
+    def _owned_in(self, array: np.ndarray) -> np.ndarray | bytes:
+        """A stack of patches may have spare rows, which nobody reads."""
+        is_stack = isinstance(self._owner, Mesh) and array.flags.c_contiguous
+        return self._owner.owned_flags(len(array)) if is_stack else b""
 
     def _owned_among(self, rows: int, some: slice) -> bytes:
         """The solver is free to write to the other rows."""
