@@ -21,6 +21,7 @@ from livesteer.budget.rhythm import Rhythm
 from livesteer.gateway.lanes import Lanes
 from tests.simulator import cores
 from tests.simulator.cores import CoreWorld, Costly, Costs
+from tests.simulator.network import End
 from tests.simulator.seams import watch
 from tests.simulator.test_budget import BUDGET
 from tests.simulator.toy import MODULUS, PATCHES
@@ -221,3 +222,19 @@ def test_a_dead_run_shows_the_fields_that_were_read_at_its_last_step_and_the_res
         both = user.call(lambda run: run["row"].max("other6 - level", last_kept=True))
     assert level.step >= last - 1 and level.value // MODULUS == level.step
     assert both.step < level.step and both.value == 7 and both.complete
+
+
+@pytest.mark.parametrize(("binding_s", "departures"), [(1.8e-3, 10), (3.3e-3, 6)])
+def test_an_agent_has_one_message_each_way_for_all_gateways_batches_about_a_frame(binding_s, departures):
+    """There are fewer departures once most of the budget is used, and commands ride with them."""
+    writes: Counter[tuple[str, str]] = Counter()
+    with started(replace(LONG, binding_s=binding_s)) as (world, lanes):
+        team = Team(world, "team", 12)
+        queries, _ = Stream(team, probe, 300, burst=2), Stream(team, churn, 2)
+        world.run(15)  # The share that is reported is a mean over several seconds.
+        queries.forget()
+        with watch(End, "write", before=lambda end, _: writes.update([("to", end.peer.host), ("from", end.host)])):
+            world.run(20 * 0.6)
+    assert lanes[-1] and queries.served == 1 and queries.percentile(0.99) < 0.6 / 3
+    for node in world.cluster.nodes:
+        assert writes["to", node] / 20 < departures + 1 and writes["from", node] / 20 < departures + 2.5

@@ -39,6 +39,7 @@ from livesteer.tree import details
 from livesteer.tree.fanout import send_up
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
+from livesteer.wire.codec import LARGE_BYTES
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Rewind
 
@@ -360,6 +361,9 @@ class Agent:
         self._fast_path.await_look()
         if batch.pin and (batch.pin == tree.LEASED or batch.ask or batch.wanted_s):  # The last two may have to queue.
             self.answerer.pin(batch)
+        if batch.gap_s and not link.corked:  # The other gateways' batches have come with it, so one write answers all.
+            link.corked = True
+            self._loop.call_soon(self._uncork, link)
         if batch.ask.view in self.answerer.services if batch.ask else not batch.wanted_s:
             try:
                 for message in self.answerer.answer(batch):
@@ -368,8 +372,12 @@ class Agent:
                 later.work.add_done_callback(partial(self._resume, link, batch, later))
         else:
             (self._own_views if batch.ask else self._slow_builtin_views).take(link, batch)
+        if link.posted_bytes >= LARGE_BYTES:  # They are still in this core's cache.
+            link.flush()
         if batch.serial == tree.NODE:
             self.meter.charge()
+        elif link.corked and link.posted_bytes:
+            self._unnoted = True
         elif self.meter.shared or link.heard_at > self._noted_at + _NOTE_S:
             self._note_batches()
         else:
@@ -377,6 +385,12 @@ class Agent:
         # A gateway that can't hear every node knows of a frame only by its proof, and till then asks about an old one.
         if 0 < batch.serial < self._reporter.reported and batch.serial < self.frames.most(control.PROVED):
             self._look(in_full=True)
+
+    def _uncork(self, link: Link) -> None:
+        link.corked = False
+        link.flush()
+        if self._unnoted:
+            self._note_batches()
 
     def _note_batches(self) -> None:
         """Tell the ranks that the run is being watched, and what that has cost."""

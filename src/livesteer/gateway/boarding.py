@@ -23,6 +23,8 @@ _GAP_S_MIN = 0.001
 _SHARED_GAP_S = 0.004
 _GAP_S_MAX, _FRAME_GAP_S_MAX = 0.125, 0.06
 _FRAME_BATCHES, _BOUNDARY_BATCHES = 10, 4  # Batches are spaced out to so many in a step.
+# Once steering takes this part of the budget there are so few, which still keeps waits within a third of a step.
+_PRESSED, _PRESSED_BATCHES = 0.6, 6
 _BATCH_BYTES = 1 << 20
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
 _BOUNDARY_BATCHES_MAX = 256  # So many in a step are well within what a node's board holds.
@@ -43,6 +45,7 @@ class Boarding:
         self._boundary = (0, 0)  # The next boundary has this attempt and ordinal.
         self._departures: list[float] = []
         self._is_frequent = False  # True while departures are evenly spaced.
+        self.paced_s = 0.0  # While a batch for the agents leaves with those of the other gateways, this is their gap.
         self._awaited_at = 0.0  # This is the latest moment for which a batch for the ranks has been held.
 
     @property
@@ -87,7 +90,9 @@ class Boarding:
         vitals = self._run_state.vitals
         gap_s = self._nodes_gap_s
         if vitals.shared:
-            gap_s = max(min(max(vitals.step_s / _FRAME_BATCHES, _SHARED_GAP_S), _FRAME_GAP_S_MAX), gap_s)
+            gap_s = max(min(vitals.step_s / _FRAME_BATCHES, _FRAME_GAP_S_MAX), _SHARED_GAP_S, gap_s)
+            if vitals.allowance.share > _PRESSED * vitals.allowance.budget:
+                gap_s = max(min(vitals.step_s / _PRESSED_BATCHES, _GAP_S_MAX), gap_s)
         return gap_s if gap_s >= _GAP_S_MIN else 0.0
 
     def _frame_due_at(self) -> float:
@@ -112,26 +117,28 @@ class Boarding:
         gap_s = min(max(step_s / _BOUNDARY_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
         return sent_at + max(gap_s, step_s / _BOUNDARY_BATCHES_MAX)
 
-    def _time_batch(self, lane: int) -> None:
+    def _time_batch(self, lane: int, was_held: bool = False) -> None:
         due_at = self._boundary_due_at() if lane == RANKS else self._frame_due_at()
         if due_at < self._loop.time() + _GAP_S_MIN / 2:
-            self._timers[lane] = self._loop.call_soon(self._send_batch, lane)
+            self._timers[lane] = self._loop.call_soon(self._send_batch, lane, was_held)
         else:
-            self._timers[lane] = self._loop.call_at(due_at, self._time_batch, lane)
+            self._timers[lane] = self._loop.call_at(due_at, self._time_batch, lane, True)
             if lane == RANKS:
                 self._awaited_at = due_at
 
-    def _send_batch(self, lane: int) -> None:
+    def _send_batch(self, lane: int, was_held: bool) -> None:
         flights = self._flights[lane]
         now = self._loop.time()
         self._flights[lane] = []
         self._timers[lane] = None
         if lane == AGENTS:
             gap_s = self._frame_gap_s()
-            now = min(max(self._sent_at[AGENTS] + gap_s, now - _SAVED_TURNS * gap_s), now)
+            self._sent_at[lane] = min(max(self._sent_at[lane] + gap_s, now - _SAVED_TURNS * gap_s), now)
+            self.paced_s = gap_s if was_held and gap_s > _GAP_S_LARGE else 0.0
+            self._send(lane, flights)
+            self.paced_s = 0.0
+            return
         self._sent_at[lane] = now
-        if lane == AGENTS:
-            return self._send(lane, flights)
         for batch in _in_batches(flights):
             self._send(lane, batch)
         self._awaited_at = 0.0

@@ -143,6 +143,7 @@ class Flights:
             batch.cost_s = cost_s
             if serial > 0:
                 batch.pin = pin or tree.WHILE_READ * (cost_s > _PIN_S)
+                batch.gap_s = self._owner.boarding.paced_s
             else:
                 batch.aim = self._owner.boarding.aim
             self._send(sent, mark, batch, answers, covers)

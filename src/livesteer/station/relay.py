@@ -62,7 +62,9 @@ class Relay:
         if batch.serial == tree.BOUNDARY:
             return self._step_batcher.add(batch)
         wanted = {key: bits.unpack(cover) for key, cover in batch.covers.items()}
-        asked, skipped, found = fanout.send(self._children, batch, wanted)
+        asked, skipped, found = fanout.send(self._children, batch, wanted, only_posts=batch.gap_s > 0)
+        if batch.gap_s:
+            self._step_batcher.note_paced(batch)
         key = (batch.gateway, batch.serial, batch.number)
         numbers = (batch.number, batch.number)
         collection = Collection({it for it in asked if it.heard}, batch.questions if batch.ask else b"")

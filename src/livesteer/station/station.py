@@ -48,7 +48,7 @@ class Station:
         cluster = self._cluster
         self._loop = asyncio.get_running_loop()
         self._linked_at = self._loop.time() + cluster.silence_s
-        step_batcher = StepBatcher(self._children, self._tell)
+        step_batcher = self._step_batcher = StepBatcher(self._children, self._tell)
         self._feed = Feed(step_batcher.take_along)
         self._relay = Relay(self._children, step_batcher, self._speak_first, self._links)
         await self._children.listen(cluster.all_stations[self._index], self._listen)
@@ -140,9 +140,12 @@ class Station:
             self._relay.ask(link, message)
         elif isinstance(message, tree.Stand | tree.Recall):
             self._relay.stand(link, message)
-        elif isinstance(message, tree.Keep | tree.Read):
-            for child in [it for it in self._children.current if it.heard][: 2 if type(message) is tree.Keep else None]:
+        elif isinstance(message, tree.Keep):
+            for child in [it for it in self._children.current if it.heard][:2]:
                 child.link.send(message)
+        elif isinstance(message, tree.Read):
+            for child in [it for it in self._children.current if it.heard]:
+                self._step_batcher.take_along(child.link, message)
         elif isinstance(message, tree.Entries):
             self._feed.take(link, message)
         elif isinstance(message, Rewind):

@@ -16,7 +16,9 @@ from livesteer.wire.codec import LARGE_BYTES
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link, set_apart
 
 
-def send(children: Children, batch: tree.Batch, wanted: dict[str, int]) -> tuple[list[Child], int, dict[str, int]]:
+def send(
+    children: Children, batch: tree.Batch, wanted: dict[str, int], only_posts: bool = False
+) -> tuple[list[Child], int, dict[str, int]]:
     """`wanted` is the batch's cover of each object, or 0 for all of it.
 
     Returns the children that were asked, the ranks that are ruled out, and a dict with the key of each object that
@@ -42,7 +44,7 @@ def send(children: Children, batch: tree.Batch, wanted: dict[str, int]) -> tuple
                 skipped |= holding.ranks
                 found |= covers
                 continue
-        child.link.send(batch)
+        (child.link.post if only_posts else child.link.send)(batch)
         asked.append(child)
     children.asked += len(asked)
     children.skipped += len(children.current) - len(asked)

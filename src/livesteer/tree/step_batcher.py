@@ -1,7 +1,8 @@
-"""Wakes each agent once in a step, since a message costs a node far more than what is in it.
+"""Wakes each agent once for a departure, since a message costs a node far more than what is in it.
 
 The agents' parent tells the gateways when to send their batches for the ranks, so those come at about the same moment.
-The first waits a little for the others that have lately sent any. What can wait until then rides along.
+So do paced batches about frames. The first waits a little for the other gateways that have lately sent any. What can
+wait until then rides along.
 """
 
 from __future__ import annotations
@@ -19,7 +20,8 @@ _WAIT_STEPS = 0.05
 _WAIT_S_MAX = 0.02
 _LATELY_STEPS = 2
 _ALONG_BYTES_MAX = 256  # A step batcher may come after a quick node has voted, and a ballot carries only a few entries.
-_ALONG_BYTES_MAX_LONG = 1024  # It carries more where steps are long.
+_ALONG_BYTES_MAX_LONG, _LONG_STEP_S = 1024, 0.15  # It carries more where steps are long.
+_WAIT_GAPS = 0.125  # Gateways count their gaps from the news of a step, which reaches a busy one later.
 
 
 class StepBatcher:
@@ -46,7 +48,6 @@ class StepBatcher:
 
     def add(self, batch: tree.Batch) -> None:
         children = self._children
-        now = self._loop.time()
         if not children.current or batch.attempt != children.attempt:
             return
         data = frame(batch)
@@ -54,18 +55,15 @@ class StepBatcher:
             child.link.post_framed(data)
         children.asked += len(children.current)
         self._timetable.note_sent(batch)
-        if not self._awaited:
-            lately_s = _LATELY_STEPS * self._step_s
-            just_now_s = self._gap_s / 2 or 3 * self._wait_s  # A batch as new as that was for this same departure.
-            self._awaited = {gateway for gateway, at in self._heard_at.items() if just_now_s < now - at < lately_s}
-        self._heard_at[batch.gateway] = now
-        self._expected_at = max(self._expected_at, now + self._gap_s)
-        self._awaited.discard(batch.gateway)
-        self._leave_by(now + self._wait_s * bool(self._awaited))
+        self._depart(batch.gateway, self._gap_s, _LATELY_STEPS * self._step_s, self._wait_s)
+
+    def note_paced(self, batch: tree.Batch) -> None:
+        """It is about a frame, and has been posted to the agents that it concerns."""
+        self._depart(batch.gateway, batch.gap_s, 1.5 * batch.gap_s, _WAIT_GAPS * batch.gap_s)
 
     def take_along(self, link: Link, message: tree.Message) -> None:
         """Send it in time for the next boundary."""
-        bytes_max = _ALONG_BYTES_MAX_LONG if self._gap_s else _ALONG_BYTES_MAX
+        bytes_max = _ALONG_BYTES_MAX_LONG if self._gap_s or self._step_s > _LONG_STEP_S else _ALONG_BYTES_MAX
         if self._loop.time() < self._expected_at and link.posted_bytes < bytes_max:
             link.post(message)
             self._leave_by(self._expected_at + 2 * self._wait_s)
@@ -83,6 +81,16 @@ class StepBatcher:
     @property
     def _wait_s(self) -> float:
         return min(_WAIT_STEPS * self._step_s, _WAIT_S_MAX)
+
+    def _depart(self, gateway: int, gap_s: float, lately_s: float, wait_s: float) -> None:
+        now = self._loop.time()
+        if not self._awaited:
+            just_now_s = gap_s / 2 or 3 * wait_s  # A batch as new as that was for this same departure.
+            self._awaited = {other for other, at in self._heard_at.items() if just_now_s < now - at < lately_s}
+        self._heard_at[gateway] = now
+        self._expected_at = max(self._expected_at, now + gap_s)
+        self._awaited.discard(gateway)
+        self._leave_by(now + wait_s * bool(self._awaited))
 
     def _leave_by(self, at: float) -> None:
         if at < self._leaves_at:

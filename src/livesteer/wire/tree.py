@@ -228,6 +228,7 @@ class Batch(Message, gc=False):
     mark: Mark | None = None  # A batch for a frame has that frame's mark.
     short: int = 0  # It has SHORT if its gateway has lately held requests back for want of rate, and the other bits.
     aim: int = 0  # The batch has left on time for the boundary with this ordinal.
+    gap_s: float = 0.0  # If set, it is about a frame, and all gateways are sending such batches together, this often.
 
 
 class Departures(Message):
