@@ -52,6 +52,12 @@ typedef struct {
     Run runs[RUNS_AHEAD];
 } Conveyor;
 
+/* The layout of the field for which the offsets of an item's samples were last worked out. */
+typedef struct {
+    int64_t stride[3];
+    int stagger;
+} Strides;
+
 typedef struct Sampling Sampling;
 typedef void Reader(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to);
 
@@ -62,7 +68,8 @@ struct Sampling {
     const Table *table; /* the mesh's, halved as the question says */
     Axis axes[2];
     int64_t (*origins)[2]; /* each level's `first_cell` along both axes */
-    int64_t *offsets;      /* room for two rows */
+    int64_t *offsets;      /* room for two rows of a window, or for all samples of a line */
+    Strides *strides;      /* for each item of a line */
     Output items;
     uint64_t samples;
     PyObject *sources, *columns; /* for `py_sample`, which reads these in place of the question's field */
@@ -390,16 +397,35 @@ static bool narrow(const Grid *grid, const Segment *segment, int64_t samples, co
     return range[0] < range[1];
 }
 
-static void read_line(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
+/* Cells only rise or only fall, so if two samples have one offset along an axis, so have all between them. */
+static void place_line(const Sampling *sampling, const Item *item, const Cells *cells, int64_t *offsets) {
     const Grid *grid = sampling->table->grid;
-    for (int32_t sample = item->first[0]; sample < item->end[0]; sample++, to += width_of(conveyor->kind)) {
-        const char *at = cells->base;
-        for (int axis = 0; axis < grid->dim; axis++) {
-            int64_t cell = line_cell(grid, item->segment, sampling->question->body.samples[0], axis, sample);
-            at += offset_of(grid, item->patch, cells, axis, cell);
-        }
-        put_cell(conveyor, at, cells->kind, to);
+    int64_t samples = sampling->question->body.samples[0];
+    int32_t count = item->end[0] - item->first[0];
+    memset(offsets, 0, count * sizeof *offsets);
+    for (int axis = 0; axis < grid->dim; axis++) {
+#define OFFSET(at)                                                                                                     \
+    offset_of(grid, item->patch, cells, axis, line_cell(grid, item->segment, samples, axis, item->first[0] + (at)))
+        int64_t first = OFFSET(0);
+        bool is_level = count == 1 || OFFSET(count - 1) == first;
+        for (int32_t at = 0; at < count; at++) offsets[at] += is_level ? first : OFFSET(at);
+#undef OFFSET
     }
+}
+
+/* Finding a sample's cell takes far longer than reading it, so an expression's fields share that if they can. */
+static void read_line(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
+    Strides *known = sampling->strides + (item - (const Item *)sampling->items.data);
+    int64_t *offsets = sampling->offsets + item->offset;
+    int32_t count = item->end[0] - item->first[0];
+    if (known->stagger != cells->stagger || memcmp(known->stride, cells->stride, sizeof known->stride)) {
+        place_line(sampling, item, cells, offsets);
+        known->stagger = cells->stagger;
+        memcpy(known->stride, cells->stride, sizeof known->stride);
+    }
+    for (int32_t at = 0; at < count; at++)
+        if (!at || (offsets[at] ^ offsets[at - 1]) & -LINE_BYTES) ask_for(cells->base + offsets[at]);
+    put_run(conveyor, (Run){cells->base, to, offsets, count, cells->kind});
 }
 
 /* Every level of a mesh that isn't nested has the same rank in a picture, so their blocks can be joined. */
@@ -441,8 +467,8 @@ INLINE bool misses(const Course *course, const Box *box) {
 static int follow(Sampling *sampling, const Segment *segment) {
     const Table *table = sampling->table;
     int64_t samples = sampling->question->body.samples[0], all[2] = {segment->first, segment->end};
-    if (!narrow(table->grid, segment, samples, &table->bounds, all)) return 0;
     Course course = course_of(table->grid, segment);
+    if (misses(&course, &table->bounds) || !narrow(table->grid, segment, samples, &table->bounds, all)) return 0;
     for (int64_t first = 0; first < table->count; first += GROUP) {
         if (misses(&course, &table->groups[first / GROUP])) continue;
         for (const Patch *patch = table->patches + first; patch < table->patches + least(first + GROUP, table->count);
@@ -464,6 +490,11 @@ int answer_line(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     int status = (sampling.table = table_for(mesh, question)) ? 0 : -1;
     for (uint32_t at = 0; !status && at < question->body.segments; at++)
         status = at && breathe(mesh->breath) ? -1 : follow(&sampling, &question->segments[at]);
+    size_t count = status ? 0 : sampling.items.size / sizeof(Item);
+    if (count && (!(sampling.offsets = scratch_take(&question->scratch, sampling.samples, sizeof(int64_t))) ||
+                  !(sampling.strides = scratch_take(&question->scratch, count, sizeof(Strides)))))
+        status = -1;
+    for (size_t at = 0; !status && at < count; at++) sampling.strides[at].stagger = -1;
     return conclude(&sampling, status, out, area);
 }
 
