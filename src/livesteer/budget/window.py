@@ -40,6 +40,7 @@ class Window:
 
     def __init__(self) -> None:
         self.shares = Ledger(2.0)
+        self.gap_s = 0.0  # Queries gather for so long before they leave, so there is room for those too.
         self._landed_bytes = Fading(_RATE_S)
         self._landed_at = 0.0
         self._works: dict[Hashable, Fading] = {}  # of the users who are asking, the latest last
@@ -49,7 +50,7 @@ class Window:
         share = work_s / _WORK_S
         if size > share * _BYTES_MIN:
             share = max(share, size / max(self._landed_bytes.per_s(now) * _BYTES_AHEAD_S, _BYTES_MIN))
-        share = min(share / self._part(person, work_s, now), _SHARE_MAX)
+        share = min(share / self._part(person, work_s, now) / (1 + self.gap_s / _BYTES_AHEAD_S), _SHARE_MAX)
         self.shares.add(user, None, share)
         return share
 

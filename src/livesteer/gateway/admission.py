@@ -20,6 +20,7 @@ from livesteer.gateway.planning import Planner
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.status import explain_budget
 from livesteer.model.errors import Overloaded
+from livesteer.tree.timetable import frame_gap_s
 from livesteer.wire import tree
 
 # Seconds of income. A lone connection may ask for a third of the first at once.
@@ -86,6 +87,7 @@ class Admission:
     def earn(self, now: float) -> None:
         if now >= self._earned_at + _EARN_EVERY_S:
             self._earned_at = now
+            self._windows[0].gap_s = frame_gap_s(self._run_state.vitals)
             allowance, expensive_pace = self._run_state.allowance, self._expensive_pace
             self._best_pace.add(max(expensive_pace - self._best_pace.read(now), 0.0), now)
             if self.scheduler.is_hogged:

@@ -14,6 +14,7 @@ from collections.abc import Callable, Hashable
 from livesteer.budget.window import BoundaryWindow
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.run_state import RunState
+from livesteer.tree.timetable import frame_gap_s
 from livesteer.wire import tree
 
 AGENTS, RANKS = LANES = (0, 1)
@@ -21,10 +22,8 @@ _GAP_S_PER_NODE = 2e-5
 _GAP_S_LARGE = 0.01
 _GAP_S_MIN = 0.001
 _SHARED_GAP_S = 0.004
-_GAP_S_MAX, _FRAME_GAP_S_MAX = 0.125, 0.06
-_FRAME_BATCHES, _BOUNDARY_BATCHES = 10, 4  # Batches are spaced out to so many in a step.
-# Once steering takes this part of the budget there are so few, which still keeps waits within a third of a step.
-_PRESSED, _PRESSED_BATCHES = 0.6, 6
+_GAP_S_MAX = 0.125
+_BOUNDARY_BATCHES = 4  # With no timetable, batches are spaced out to so many in a step.
 _BATCH_BYTES = 1 << 20
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
 _BOUNDARY_BATCHES_MAX = 256  # So many in a step are well within what a node's board holds.
@@ -87,12 +86,7 @@ class Boarding:
             timer.cancel()
 
     def _frame_gap_s(self) -> float:
-        vitals = self._run_state.vitals
-        gap_s = self._nodes_gap_s
-        if vitals.shared:
-            gap_s = max(min(vitals.step_s / _FRAME_BATCHES, _FRAME_GAP_S_MAX), _SHARED_GAP_S, gap_s)
-            if vitals.allowance.share > _PRESSED * vitals.allowance.budget:
-                gap_s = max(min(vitals.step_s / _PRESSED_BATCHES, _GAP_S_MAX), gap_s)
+        gap_s = max(self._nodes_gap_s, frame_gap_s(self._run_state.vitals))
         return gap_s if gap_s >= _GAP_S_MIN else 0.0
 
     def _frame_due_at(self) -> float:

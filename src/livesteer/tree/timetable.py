@@ -23,6 +23,18 @@ _RAGGED = 0.15  # If most steps are longer than the shortest by this part, a sec
 _OVERDUE, _LONG_STEPS = 0.9, 3
 _GAP_S, _GAP_STEPS = 0.04, 0.125  # The greater is the longest gap that saving a message is worth.
 _BEAT_S, _BEAT_GAP_S = 0.2, 0.1
+_FRAME_BATCHES, _FRAME_GAP_S_MIN, _FRAME_GAP_S_MAX = 10, 0.004, 0.06
+# Once steering takes this part of the budget a step has so few, which still keeps waits within a third of one.
+_PRESSED, _PRESSED_BATCHES, _PRESSED_GAP_S_MAX = 0.6, 6, 0.125
+
+
+def frame_gap_s(vitals: tree.Vitals) -> float:
+    """How far apart the batches about frames are to be, for the sake of agents that share the ranks' cores."""
+    if not vitals.shared:
+        return 0.0
+    if vitals.allowance.share > _PRESSED * vitals.allowance.budget:
+        return max(min(vitals.step_s / _PRESSED_BATCHES, _PRESSED_GAP_S_MAX), _FRAME_GAP_S_MIN)
+    return max(min(vitals.step_s / _FRAME_BATCHES, _FRAME_GAP_S_MAX), _FRAME_GAP_S_MIN)
 
 
 class Timetable:
