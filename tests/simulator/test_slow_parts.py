@@ -170,10 +170,10 @@ def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
     ("role", "first_moves", "seed"),
     [
         *[(role, 0, 0) for role in ("station", "gateway", "client")],
-        pytest.param("station", 0, 5, marks=NEEDLESS_MOVE),
+        ("station", 0, 5),
         ("gateway", 0, 1),
         ("station", 0, 7),
-        pytest.param("station", 0, 13, marks=NEEDLESS_MOVE),
+        ("station", 0, 13),
     ],
 )
 def test_nobody_moves_when_all_ways_are_equally_slow(role, first_moves, seed):

@@ -87,7 +87,7 @@ class Agent:
         self._fast_path = FastPath(self._ranks, self.meter, self._rung)
         self._stager = Stager(self._box)
         self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
-        self.answerer = Answerer(self.node, self.frames)
+        self.answerer = Answerer(self.node, self.frames, lambda: not self._ranks.state().regular_from)
         self.answerer.services[details.PATH] = self._details
         self.answerer.services[snapshot.READ] = partial(self._serve_tracks, read_band)
         self.answerer.services[finals.OFFERS] = partial(self._serve_tracks, offer_finals)
@@ -222,7 +222,7 @@ class Agent:
         frames = self.frames
         ranks = self._ranks
         fast_path = self._fast_path
-        is_usual = fast_path.has_usual_answers()
+        is_usual, was_sending = fast_path.has_usual_answers(), fast_path.is_sending
         fast_path.stop_sending()
         if not frames.readers:
             return
@@ -240,15 +240,18 @@ class Agent:
             is_usual = False
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
+        self.answerer.pin_ahead()
         answers = [] if is_usual else ranks.take_answers(is_rung)
         for message in answers:
             if message.serial == tree.TURN:
                 self._backlog.keep(message, frames.readers[0].ints[control.SIZE])
-        if is_usual or answers:
+        # A look between two boundaries must not leave the second to Python.
+        may_send = bool(is_usual or answers or (was_sending and not ranks.state().regular_from)) and bool(ranks.board)
+        if may_send:
             fast_path.note_words(frames.readers)
         if (is_usual or answers) and ranks.board:
             ranks.board.ints[board.WARY] = self._wariness.hear(answers, fast_path.take_count())
-        if not self._speak(answers, is_usual, in_full):
+        if not self._speak(answers, is_usual, may_send, in_full):
             fast_path.stop_sending()
             self._look(in_full)
         elif is_usual or any([it.serial != tree.TURN for it in answers]):
@@ -256,7 +259,7 @@ class Agent:
         else:
             self.meter.charge_reports()
 
-    def _speak(self, answers: list[tree.Answers], is_usual: bool, in_full: bool) -> bool:
+    def _speak(self, answers: list[tree.Answers], is_usual: bool, may_send: bool, in_full: bool) -> bool:
         """Say all in one write, unless it is large, with the fast path's answers. False if it needs another look."""
         if not (link := self._uplink.link):
             self._ranks.catalogue()  # The backlog's answers can be read only by the declarations of their time.
@@ -272,7 +275,7 @@ class Agent:
                     link.flush()
                     self.meter.charge()  # This may move the agent, so that no one core pays for all of the messages.
                 send_up(link, message)
-            if (is_usual or answers) and reported and not self._reporter.stall:
+            if may_send and reported and not self._reporter.stall:
                 self._fast_path.send_until(self._ticks_from)
             return self._fast_path.send_now() if is_usual else reported
         finally:

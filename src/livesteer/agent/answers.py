@@ -12,6 +12,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from livesteer.agent.frames import NodeFrame, NodeFrames
+from livesteer.frames import control
 from livesteer.model import bits
 from livesteer.model.view import VIEW_ERRORS, Abort, TooSlow, blame
 from livesteer.views import batch as batches
@@ -20,6 +21,7 @@ from livesteer.wire import codec, tree
 _PIN_S_MIN = 0.25
 _PIN_S_MAX = 10.0
 _PIN_COSTS = 4
+_AWAITED_S = 1.0
 _HURRY_S = 0.1  # A batch may take so long on the event loop, which sends no beat meanwhile.
 logger = logging.getLogger(__name__)
 
@@ -36,18 +38,34 @@ class Later(Abort):
 
 
 class Answerer:
-    def __init__(self, node: str, frames: NodeFrames) -> None:
+    def __init__(self, node: str, frames: NodeFrames, frames_are_rare: Callable[[], bool] = bool) -> None:
         self.services: dict[str, Service] = {}  # They are listed by their views' paths.
         self.answered = self.lost = 0
         self._node = node
         self._frames = frames
+        self._frames_are_rare = frames_are_rare
+        self._awaited: tuple[tree.Batch, float] | None = None  # This has come too late, and is awaited until then.
 
-    def pin(self, batch: tree.Batch, frame: NodeFrame | None = None) -> None:
+    def pin(self, batch: tree.Batch, frame: NodeFrame | None = None, least_s: float = _PIN_S_MIN) -> None:
         """Keep the frame of a batch that may be too slow for it."""
         if frame := frame or self._frames.frame(batch.attempt, batch.serial):
-            lease_s = min(max(_PIN_S_MIN, _PIN_COSTS * batch.cost_s), _PIN_S_MAX)
+            lease_s = min(max(least_s, _PIN_COSTS * batch.cost_s), _PIN_S_MAX)
             for key in filter(None, map(frame.keys.get, batch.covers)):
                 frame.pin(key, lease_s)
+
+    def pin_ahead(self) -> None:
+        """Keep the newest frames for the next try of a query that keeps coming too late.
+
+        Its own lease would begin only when it arrives, by when the frame may have been replaced. Each pin makes the
+        ranks allocate, so frames that come at every step are kept only for a query that has lost two before.
+        """
+        if not self._awaited or monotonic() > self._awaited[1]:
+            return
+        batch, frames = self._awaited[0], self._frames
+        if self._frames_are_rare() or batch.pin == tree.LEASED:
+            newest = frames.least(control.NEWEST)
+            for frame in filter(None, [frames.frame(batch.attempt, it) for it in (newest - 1, newest)]):
+                self.pin(batch, frame, _AWAITED_S)
 
     @staticmethod
     def unpin(batch: tree.Batch, frame: NodeFrame) -> None:
@@ -108,6 +126,9 @@ class Answerer:
     def messages(self, batch: tree.Batch, answer: tuple[bytes, bytes] | None) -> list[tree.Answers]:
         """One for the ranks that have answered, and one for any whose frames were gone."""
         self.answered += 1
+        if batch.ask and (answer is None or batch.pin == tree.LEASED):  # Another node may have lost it this time.
+            self._awaited = batch, monotonic() + _AWAITED_S
+            self.pin_ahead()
         if answer is None:
             self.lost += 1
             return [self.refuse(batch)]
