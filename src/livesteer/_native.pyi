@@ -135,7 +135,7 @@ def stream(to: np.ndarray | memoryview, source: np.ndarray, rows: np.ndarray = .
     """Copy between contiguous arrays of one size and order, past the caches. `rows` lists the source's, as int64."""
 
 def stream_owned(to: np.ndarray | None, source: np.ndarray, owned: np.ndarray | bytes, digests: bool, /) -> int:
-    """As `stream`, for the rows that are flagged, or with no flags for all. If it `digests`, it returns their digest."""
+    """As `stream`, for the rows that are flagged, or with no flags for all. It returns any digest of them."""
 
 def spans(arrays: Sequence[np.ndarray], /) -> bytes:
     """The first address of each array that has any cells, and the one after its last, as int64."""
