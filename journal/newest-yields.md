@@ -28,4 +28,4 @@ Records no longer pay back their credit, which ends [bug 1430](bugs/bug-1430-rec
 
 Each has 25 gauges, a flux and an alarm at every step, and they share five tracks of 500 by 500. On Far, with 350 ms steps, the gateway first refused some of them.
 It had priced each at its cost to the busiest rank, and added those up to the whole 2.5%, while the ranks measured 1.3%. A small monitor that fits alone now counts by the part of the domain that it covers, and at least one core's part, or an eighth.
-With a quarter as the least, one run still refused some, and in another all 125 were accepted with no room to spare. They took 1.7%, and none lost a step. But only 35% of the standard load was served beside them. The eighth has not been run there.
+With a quarter as the least, one run still refused some, and in another all 125 were accepted with no room to spare. They took 1.7%, and none lost a step. But only 35% of the standard load was served beside them. With the eighth, one run of 60 s there accepted all, and none lost a step. They were charged 2.2%, steering added 4.5 ± 1.5%, and 12% of the load was served.
