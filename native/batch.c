@@ -238,9 +238,15 @@ static int record_failure(Batch *batch, RecordHead *record) {
     return take_body(batch, result, record);
 }
 
-/* Built-in views never wait, so time without the core is another process's. In an agent, a view in Python may wait. */
-static double now_s(const Batch *batch, int view) {
-    return clock_s(view == IN_PYTHON && !batch->in_rank ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID);
+/* Time without the core is another process's, unless the answer may wait. A view in Python may, in an agent. So does a
+ * reduction on a device, for the device and for threads that compile its kernel. */
+static bool may_wait(const Batch *batch, const Mesh *mesh, int view) {
+    if (view == IN_PYTHON) return !batch->in_rank;
+    if (!mesh || (view != REDUCTION && view != SEVERAL)) return false;
+    PyObject *summarise = attribute(mesh->pieces, NAME("summarise"));
+    if (!summarise) return PyErr_Clear(), false;
+    Py_DECREF(summarise);
+    return summarise != Py_None;
 }
 
 static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
@@ -252,15 +258,17 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
     Span body = {key + head->key_size, head->size - sizeof *head - head->key_size};
     if (mesh && misses(mesh, head->view, &body)) return output_add(out, &record, sizeof record);
     /* The CPU clock takes a system call, so one reading ends a kernel's time and begins the next one's. */
-    bool chained = batch->in_rank && batch->cpu_s;
-    double began_s = chained ? batch->cpu_s : now_s(batch, head->view);
+    bool waits = may_wait(batch, mesh, head->view), chained = !waits && batch->in_rank && batch->cpu_s;
+    clockid_t clock = waits ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID;
+    double began_s = chained ? batch->cpu_s : clock_s(clock);
     if (!output_extend(out, sizeof record)) return -1;
     if (!mesh || fill_record(batch, mesh, head->view, &body, &record)) {
         out->size = start + sizeof record;
         if (record_failure(batch, &record)) return -1;
     }
-    batch->cpu_s = now_s(batch, head->view);
-    record.size = out->size - start, record.cost_s = batch->cpu_s - began_s;
+    double ended_s = clock_s(clock);
+    batch->cpu_s = waits ? 0 : ended_s;
+    record.size = out->size - start, record.cost_s = ended_s - began_s;
     memcpy(out->data + start, &record, sizeof record);
     return 0;
 }

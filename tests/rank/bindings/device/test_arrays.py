@@ -1,5 +1,6 @@
 """A mesh in another library's arrays answers and changes just as its twin in NumPy does, and fetches little."""
 
+import time
 from functools import partial
 from types import SimpleNamespace
 
@@ -239,6 +240,20 @@ def test_only_the_cells_that_are_needed_are_fetched(library, fetched):
         for view, args in asked:
             np.testing.assert_equal(rank.ask(view, **args), plain.ask(view, **args))
     assert fetched == [8 + 256 + 64]
+
+
+def test_a_reduction_is_billed_for_the_time_that_its_rank_waits(library, fetched, monkeypatch):
+    """JAX compiles in other threads, so the rank's CPU clock shows only part of that."""
+    _, rank = twins("lone", library)
+    if fetched:
+        pytest.skip("it is read in place")
+    summarise = DeviceArrays.summarise
+    monkeypatch.setattr(DeviceArrays, "summarise", lambda *args: time.sleep(0.2) or summarise(*args))
+    question = batch.pack(1, "sea", *rank.plan("max", {"field": "u"}))
+    for _ in range(2):  # The second compiles nothing.
+        with rank.publisher.bindings:
+            answer = batch.answer(question, lambda _: rank.live.at(1, 1.0))
+        assert batch.split([answer])[1].cost_s >= 0.2
 
 
 def test_a_handlers_edit_arrives(library):
