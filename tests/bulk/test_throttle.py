@@ -1,5 +1,10 @@
 """The number of streams follows the delay that other clients would see."""
 
+from random import Random
+from statistics import mean
+
+import pytest
+
 import livesteer
 from livesteer.client.bulk.throttle import Throttle
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole
@@ -47,3 +52,16 @@ def test_no_chunk_is_lost_while_the_number_of_streams_swings(start_cluster, monk
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
         while len(swings) < 30:
             assert_whole(run["water"].spec, list(run["water"].stream("age", chunk_bytes=4096)))
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("needed", [5, 10, 90])
+def test_streams_settle_where_more_bring_no_more_though_no_ping_is_slow(needed, seed):
+    """A short queue overflows without any delay. The rates are as noisy as they were on a capped link."""
+    throttle, counts, random = Throttle(2, 128, 12, trickles=True), [], Random(seed)
+    while not throttle.calibrated:
+        throttle.observe(0.01, 0, 0.0)
+    for _ in range(100):
+        counts.append(running := throttle.allowed)
+        throttle.observe(0.01, running, min(running, needed) * random.gauss(1e6, 5e4))
+    assert mean([min(it / needed, 1) for it in counts[10:]]) > 0.9 and mean(counts[10:]) < 2 * needed

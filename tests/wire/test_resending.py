@@ -53,3 +53,12 @@ def test_a_longer_way_waits_longer_and_an_unmeasured_one_as_tcp_would(round_trip
 def test_an_older_kernel_is_given_the_option_that_it_has():
     resending.hasten(kernel := Kernel(50, newest=40))
     assert list(kernel.options.values()) == [1]
+
+
+@pytest.mark.parametrize(
+    ("round_trip_us", "nodes", "sizes"),
+    [(50, 128, [65_536]), (4_000, 128, [128_000]), (50_000, 128, []), (2**32 - 1, 128, []), (50, 4, [])],
+)
+def test_only_one_of_many_streams_on_a_short_way_gets_a_small_window(round_trip_us, nodes, sizes):
+    resending.narrow(kernel := Kernel(round_trip_us), nodes)
+    assert list(kernel.options.values()) == sizes

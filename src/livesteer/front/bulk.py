@@ -57,8 +57,9 @@ class BulkFront:
         busy = len(self._relays) / self._streams_max
         if busy >= 7 / 8 or (busy >= 1 / 2 and any(it.request.gather == request.gather for it in self._relays)):
             raise Overloaded("this gateway carries as many gathers' streams as it can", 0.5)
-        address, keys = self._gateway.gathers.address_of(request.node), secure.tree_keys(self._gateway.cluster)
-        self._relays.add(relay := Relay(request, partial(secure.connect, keys, address), self._threads, self._ended))
+        cluster = self._gateway.cluster
+        dial = partial(secure.connect, secure.tree_keys(cluster), self._gateway.gathers.address_of(request.node))
+        self._relays.add(relay := Relay(request, len(cluster.nodes), dial, self._threads, self._ended))
         return relay
 
     def _ended(self, relay: Relay, moved: int) -> None:

@@ -15,7 +15,7 @@ from functools import partial
 from typing import Any, cast
 
 from livesteer.model.errors import Overloaded, Unavailable
-from livesteer.wire import bulk, link
+from livesteer.wire import bulk, link, resending
 from livesteer.wire.bulk_port import StreamThreads, answer_and_close, lower_priority
 from livesteer.wire.splice import relay
 
@@ -29,11 +29,13 @@ class Relay(asyncio.Protocol):
     def __init__(
         self,
         request: bulk.Read,
+        nodes: int,
         dial: Callable[[Callable[[], Any]], Awaitable[Any]],
         threads: StreamThreads,
         done: Callable[[Relay, int], None],
     ) -> None:
         self.request, self._dial, self._threads, self._done = request, dial, threads, done
+        self._nodes = nodes
         self._loop = asyncio.get_running_loop()
         self._agent: asyncio.Transport | None = None
         self._spliced: socket.socket | None = None
@@ -76,6 +78,7 @@ class Relay(asyncio.Protocol):
             if not self._agent or self._agent.is_closing():
                 raise ConnectionResetError("it closed the connection")
             if any(end.get_extra_info("sslcontext") for end in (self._agent, self._client)):
+                resending.narrow(self._agent.get_extra_info("socket"), self._nodes)
                 self._agent.write(bulk.opening("", self.request))
             else:
                 self._hand_to_thread(self._agent)

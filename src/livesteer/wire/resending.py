@@ -1,7 +1,8 @@
-"""Has TCP resend a lost packet soon, on links between machines that are near each other.
+"""Keeps lost packets from delaying replies, on links between machines that are near each other.
 
 A step's answers converge on a few machines at once, and may overflow a queue there. TCP then waits at least 200 ms,
-however short the way, and twice as long after each further loss. Gathers' streams keep those waits, and so give way.
+however short the way, and twice as long after each further loss. So links resend sooner.
+Gathers' streams keep those waits, and have small windows, so that together they can't fill such a queue.
 """
 
 from __future__ import annotations
@@ -15,13 +16,34 @@ _TCP_THIN_LINEAR_TIMEOUTS, _TCP_RTO_MIN_US = 16, 45  # The second is new in Linu
 _LEAST_ROUND_TRIP = struct.Struct("148xI")  # tcpi_min_rtt
 _WAIT_US_MIN, _WAIT_US_MAX = 20_000, 200_000
 _ROUND_TRIPS = 8  # A long way's delays vary more, and a needless resend slows the connection.
+_WINDOW_BYTES_MIN, _WINDOW_BYTES_MAX = 64 << 10, 200 << 10  # Linux doubles these, and by default allows no more.
+_FEW_NODES = 4
+_WINDOW_BYTES_PER_US = 32  # of a round trip
 
 
 def hasten(stream: socket.socket | None) -> None:
-    if stream is None or sys.platform != "linux" or stream.family == socket.AF_UNIX:
-        return
-    with suppress(OSError, struct.error):
-        stream.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
-        facts = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LEAST_ROUND_TRIP.size)
-        wait_us = _ROUND_TRIPS * _LEAST_ROUND_TRIP.unpack(facts)[0]
-        stream.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, min(max(wait_us, _WAIT_US_MIN), _WAIT_US_MAX))
+    if stream and (round_trip_us := _round_trip_us(stream)) is not None:
+        with suppress(OSError):
+            stream.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
+            wait_us = min(max(_ROUND_TRIPS * round_trip_us, _WAIT_US_MIN), _WAIT_US_MAX)
+            stream.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, wait_us)
+
+
+def narrow(stream: socket.socket | None, nodes: int) -> None:
+    """Limit what may be on its way to this end of a stream, in a gather from so many nodes.
+
+    A long way needs a large window, and so does each of a few streams. The kernel goes on sizing those.
+    """
+    if stream and nodes > _FEW_NODES and (round_trip_us := _round_trip_us(stream)) is not None:
+        size = max(_WINDOW_BYTES_PER_US * round_trip_us, _WINDOW_BYTES_MIN)
+        if size <= _WINDOW_BYTES_MAX:
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
+
+
+def _round_trip_us(stream: socket.socket) -> int | None:
+    """The least so far. None unless this is TCP on Linux."""
+    if sys.platform == "linux" and stream.family != socket.AF_UNIX:
+        with suppress(OSError, struct.error):
+            facts = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LEAST_ROUND_TRIP.size)
+            return _LEAST_ROUND_TRIP.unpack(facts)[0]
+    return None

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from livesteer.client.places import Place
 from livesteer.model.entries import Blob
 from livesteer.model.errors import Ended, Overloaded, RankDied, SteeringError, Unavailable
-from livesteer.wire import api, blobs, bulk, secure
+from livesteer.wire import api, blobs, bulk, resending, secure
 
 READY_S = 2.0  # a gateway says Ready before it does anything else
 _NEAR_S = 0.01
@@ -30,6 +30,7 @@ class Remote:
     def __init__(self, places: list[Place], token: str) -> None:
         self.ways = len(places)
         self.near = False
+        self._nodes = 0  # that hold some of the gather
         self.given_up = threading.Event()
         self._ready_s = 0.0  # how long the last Ready took
         self._places, self._token = places, token
@@ -49,6 +50,7 @@ class Remote:
                         manifest, second, place = second, manifest, other
                     self.keep(bulk.Keep(second.gather, second.attempt, second.mark.serial, end=True))
         self._places = sorted(self._places, key=lambda it: it is not place)
+        self._nodes = len(manifest.portions)
         return manifest
 
     def _pin(self, request: bulk.Pin, timeout_s: float) -> tuple[bulk.Manifest, Place]:
@@ -145,6 +147,8 @@ class Remote:
                 patience_s = bulk.patience_s(READY_S, self._ready_s)
                 keys = place.keys.with_large_records() if isinstance(request, bulk.Read) else place.keys
                 stream = stack.enter_context(secure.connect_blocking(keys, place.address, patience_s))
+                if isinstance(request, bulk.Read):
+                    resending.narrow(stream, self._nodes)
                 bulk.greet(stream, self._token, request)
                 bulk.expect(stream, bulk.Ready)
             except OSError as error:

@@ -28,7 +28,8 @@ STALL_S = 60.0  # a reader that takes no chunk for this long gives up the pin
 _STRIPE_CHUNKS_MIN, _STRIPES_PER_STREAM = 8, 4
 _PINGS_AGAIN = 2  # A queue that streams have made is still there, and a lost packet or a burst of queries is not.
 _SHUN_S, _FULL_S = 10.0, 2.0
-_RETRY_S, _PROBE_S, _RENEW_S_MAX = 0.1, 0.25, 2.0
+_RETRY_S, _PROBE_S, _RENEW_S_MAX = 0.1, 0.75, 2.0
+_COUNTED_BYTES = 256 << 10  # A trickle's whole chunks come too rarely to show its rate.
 
 
 @dataclass(frozen=True, slots=True)
@@ -129,7 +130,7 @@ class Transfer:
 
     def __init__(self, source: Source, manifest: bulk.Manifest, timeout_s: float, throttle: Throttle) -> None:
         self.manifest, self._throttle = manifest, throttle
-        self.done_bytes = self.resumed = 0
+        self.done_bytes = self.resumed = self._moved_bytes = 0
         self.stopped = threading.Event()
         self._source, self._timeout_s, self._lend = source, timeout_s, source.near
         self._table_dtype, dtypes = bulk.table_dtype(manifest.spec), manifest.dtypes
@@ -205,14 +206,14 @@ class Transfer:
         return monotonic() - began
 
     def _regulate(self, deliver: Callable[[Chunk], None]) -> None:
-        done_bytes, at = 0, monotonic()
+        moved_bytes, at = 0, monotonic()
         while not self.stopped.wait(_PROBE_S):
             round_trip_s = self._ping()
             for _ in range(_PINGS_AGAIN):
-                if self._throttle.is_slow(round_trip_s) and not self.stopped.wait(_PROBE_S / 2):
+                if self._throttle.is_slow(round_trip_s) and not self.stopped.wait(_PROBE_S / 6):
                     round_trip_s = min(round_trip_s, self._ping())
-            self._throttle.observe(round_trip_s, self._working, (self.done_bytes - done_bytes) / (monotonic() - at))
-            done_bytes, at = self.done_bytes, monotonic()
+            self._throttle.observe(round_trip_s, self._working, (self._moved_bytes - moved_bytes) / (monotonic() - at))
+            moved_bytes, at = self._moved_bytes, monotonic()
             self._staff(deliver)
 
     def _keep(self) -> None:
@@ -327,8 +328,11 @@ class Transfer:
         spills = self.spill and not self.store and cells * self.manifest.cell_bytes > bulk.CHUNK_BYTES
         values = {} if spills or self.store else self.place(start_cell, head.shape)
         began = monotonic()
-        for array in (table, *values.values()):
-            bulk.receive_into(stream, bulk.raw(array))
+        for data in map(bulk.raw, (table, *values.values())):
+            for first in range(0, len(data), size := _COUNTED_BYTES if self.manifest.shared else max(len(data), 1)):
+                bulk.receive_into(stream, part := data[first : first + size])
+                self._moved_bytes += len(part)
+        self._moved_bytes += 0 if values else cells * self.manifest.cell_bytes
         if spills:
             self._receive_in_parts(stream, start_cell, cells)
         if head.lent:
