@@ -37,6 +37,30 @@ On four fresh seeds, with and without both changes:
 
 A whole cell that is frozen or killed holds up no other query in the model: the slowest took under 1 s. Queries that need its nodes name them after up to 3 s.
 
+## The window measured faults, not links
+
+A trace of each gateway's window in the model showed its limit falling from 17 MB to 8 while an agent was frozen, and rising to 23 MB while a station was. No link had changed.
+The rate was taken from the bytes of queries that had *landed*. Those that wait for a frozen node never do, though most of their bytes have come, and they land much later all at once.
+**The window now counts answers as they are received.** These are six fresh seeds of each fault, or four for the agent, with about 2,200 queries in each trial. A query is slow from 1.17 s.
+
+| Frozen for 3 s | Counted | Stale | Refused | Slow |
+|---|---|---|---|---|
+| An agent | As landed | 0 | 0 | 41 |
+| | **As received** | 0 | 0 | 0 |
+| A station | As landed | 650 | 50 | 397 |
+| | **As received** | 69 | 253 | 423 |
+| | And second tries share their user's window | 0 | 312 | 551 |
+| | As received, with half a window of credit for answers on their way | 200 | 136 | 352 |
+| A whole cell | As landed | 52 | 293 | 298 |
+| | **As received** | 0 | 204 | 349 |
+| | And second tries share their user's window | 0 | 305 | 321 |
+
+A station or a cell that is killed and comes back, and a frozen gateway, cost no request either way. Credit made 3% of an overload's replies stale, [as before](wide-and-full.md), and a whole window of it 14%.
+`experiments/query/failover_windows.patch` has the variants.
+
+**A frozen station still misses the target in this model,** where it takes a quarter of each gateway's links with it. The window lets the links carry about 72% of their rate, since it refills only as answers land.
+Clients choose gateways at random, so one often has 18 of 39, and needs 68% of what is left. Its backlog then drains for seconds, or is refused. With clients spread evenly, four seeds had 158 slow queries in place of 249.
+
 ## Real processes
 
 `python -m bench apart --stations 2 --work 4.5 --collective-ms 20 --run ordinary=faults` killed and froze a gateway, a station, an agent and a cell, in nine faults 6 s apart. The host had a load of 30 to 67 from other tests.

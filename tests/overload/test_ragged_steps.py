@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+from statistics import median
+
 import pytest
 
 from livesteer.tree.timetable import Timetable
 from livesteer.wire import tree
-from tests.overload.ragged import Ragged, percentile
+from tests.overload.ragged import GATEWAY_BYTES_PER_S, GATEWAYS, Ragged, percentile
 from tests.races.conftest import boot  # noqa: F401
 
 
@@ -28,6 +30,22 @@ def test_the_backlog_of_a_frozen_station_costs_no_request(boot):  # noqa: F811
     asked = site.between(began, site.world.now)
     assert len(asked) > 2500 and {it.fate for it in asked} <= {"served", "stale"}
     assert percentile(site.between(began + 1, began + 5), 0.6) < 0.6
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_frozen_agent_does_not_shrink_the_window_of_those_who_do_not_need_it(boot, seed):  # noqa: F811
+    """The queries that wait for it never land, but their other nodes' answers have still crossed the links."""
+    site = Ragged(boot, seed=seed)
+    site.world.run(5)
+    windows = [site.world.roles[f"gateway{it}"].queries.admission.boundary_window for it in range(GATEWAYS)]
+    site.world.processes["agent4"].frozen = True
+    began, rates = site.world.now, []
+    for _ in range(12):
+        site.world.run(0.25)
+        rates += [it._bytes_per_s for it in windows]
+    assert median(rates) > 0.7 * GATEWAY_BYTES_PER_S
+    others = [it for it in site.between(began, began + 2) if it.fate != "incomplete"]
+    assert len(others) > 400 and percentile(others, 1) < 1
 
 
 @pytest.mark.parametrize(("late_by", "moves"), [(0, False), (1, True)])

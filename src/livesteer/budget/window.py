@@ -84,7 +84,7 @@ class BoundaryWindow(Window):
         self._bytes_per_s = 0.0
         self._limit = math.inf
         self._step_s = _STEP_S_MIN
-        self._burst_at = 0.0
+        self._burst_at = self._received_at = 0.0
         self._burst_bytes = 0
         self._steps_s: deque[float] = deque(maxlen=_TRIAL_STEPS)
         self._boundaries: deque[tuple[float, tuple[int, int]]] = deque(maxlen=256)
@@ -99,7 +99,7 @@ class BoundaryWindow(Window):
         self._boundaries.append((now, boundary))
         # A small burst shows only the way's length, and one slow burst may have met a fault.
         if self._burst_bytes >= _BYTES_MIN:
-            bytes_per_s = self._burst_bytes / max(self._landed_at - self._burst_at, 1e-3)
+            bytes_per_s = self._burst_bytes / max(self._received_at - self._burst_at, 1e-3)
             self._bytes_per_s = max(bytes_per_s, _FALL * self._bytes_per_s)
         self._steps_s.append(now - self._burst_at)
         self._burst_at = now
@@ -147,6 +147,7 @@ class BoundaryWindow(Window):
             return False
         return now < began_at + trial_s or not first < middle < backlog
 
-    def note_landed(self, size: int, now: float) -> None:
+    def note_received(self, size: int, now: float) -> None:
+        """Any answers from the ranks show the links' rate, even if a fault keeps their queries from landing."""
         self._burst_bytes += size
-        self._landed_at = now
+        self._received_at = now

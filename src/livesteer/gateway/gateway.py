@@ -273,6 +273,8 @@ class Gateway:
                 self._step_batcher.hear(message)
             current = message.attempt == run_state.attempt
             news = mark and allowance and current and run_state.take_boundary(mark, allowance)
+            if message.serial == tree.BOUNDARY:
+                self.queries.admission.boundary_window.note_received(sum(map(len, message.records)), self._loop.time())
             if message.serial == tree.PERSISTENT:
                 self.persistent.take(message)
             else:
