@@ -19,6 +19,7 @@ No 20 GB field was tried. A preview still pins the whole step, and a mesh of lea
 
 The gateway could pass a patch on in parts as it arrives, but a node may void a chunk and send it again, and a tar can't take bytes back. So the node splits it into boxes, each a chunk of its own.
 A box is a slice of a patch, and so is a preview's, so one mechanism serves both (agent/bulk/boxes.py).
+The first form sorted every gather by those slices, which took planning 64,000 whole patches from 9 to 32 ms of the agent's loop. They are now left out if all boxes are whole, and it takes 9.5 to 10 ms.
 
 ## The plugin
 

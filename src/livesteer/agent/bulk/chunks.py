@@ -128,20 +128,19 @@ class MeshChunks(NodeChunks):
             more = np.asarray(extras(stagger_of(spec, inputs[0]), spec.dim))
             at = np.cumsum([0, *(len(it.row) for it in pieces.layouts)])[part] + patch
             columns = zip(*[(it.level, it.lo, it.hi, it.row) for it in pieces.layouts], strict=True)
-            level, lo, hi, row = [np.concatenate(it)[at] for it in columns]
+            level, lo, hi, row = [np.concatenate(it).take(at, 0) for it in columns]
             boxes = coarsened(pieces.grid, level, lo, hi, max_level)
             if box_bytes_max:
                 dtypes = bulk.cell_dtypes({name: resolve(spec, it).field for name, it in fields.items()})
                 boxes = split(boxes, more, box_bytes_max // sum([it.itemsize for it in dtypes.values()]))
-            sizes = boxes.hi - boxes.lo
-            is_whole = (sizes == (hi - lo)[boxes.patch]).all(1) & (boxes.level == level[boxes.patch])
             # A chunk's boxes are all read from one rank's patches by the same slices.
-            kinds = np.vstack([(sizes + more).T, boxes.first.T, boxes.stride.T, is_whole, part[boxes.patch]])
-            order = np.lexsort([row[boxes.patch], *kinds[kinds.min(1) < kinds.max(1)]])
+            slices = () if boxes.is_whole.all() else (*boxes.first.T, *boxes.stride.T, boxes.is_whole)
+            kinds = np.stack([*(boxes.hi - boxes.lo).T + more[:, None], *slices, part[boxes.patch]])
+            order = np.lexsort([row[boxes.patch], *kinds])
             kinds = kinds.take(order, 1)
             edges = [0, *(np.flatnonzero((kinds[:, 1:] != kinds[:, :-1]).any(0)) + 1).tolist(), len(order)]
             groups = [(end - first, tuple(kinds[spec.dim - 1 :: -1, first].tolist())) for first, end in pairwise(edges)]
-            self._boxes, self._more, (self._is_whole, self._part) = boxes.take(order), more, kinds[-2:].copy()
+            self._boxes, self._more, self._part = boxes.take(order), more, kinds[-1]
             self._patch = patch[self._boxes.patch]
             self._parts = [
                 MeshPart(part.rank, part.layout, {name: part.fields[name] for name in inputs}) for part in pieces.parts
@@ -158,7 +157,7 @@ class MeshChunks(NodeChunks):
         storage = part.fields.get(source) if isinstance(source := self._sources[field], str) else None
         if (
             not isinstance(storage, np.ndarray)
-            or not (storage.flags.c_contiguous and self._is_whole[items.start])
+            or not (storage.flags.c_contiguous and self._boxes.is_whole[items.start])
             or any(self.spec.ghosts_of(str(source)))
         ):
             return []
@@ -172,9 +171,9 @@ class MeshChunks(NodeChunks):
 
     def _copies(self, field: str, items: slice) -> Iterable[np.ndarray]:
         part, patches = self._parts[self._part[items.start]], self._patch[items]
-        _, _, lo, hi, first, stride = [it[items.start] for it in self._boxes]
+        _, _, lo, hi, first, stride, is_whole = [it[items.start] for it in self._boxes]
         is_small = len(patches) > 1 or 8 * (hi - lo).prod() <= SLAB_BYTES
-        if is_small and self._is_whole[items.start]:
+        if is_small and is_whole:
             return [Stack(self.spec, part, patches, None)[self._sources[field]]]
         box = tuple(map(slice, first, first + (hi - lo + self._more) * stride, stride))[::-1]
         if is_small:
