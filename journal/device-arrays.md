@@ -52,3 +52,16 @@ Writes first went by places too, which doubles what crosses. A box of one patch 
 A run's first frames are not charged to the budget. They are now left out if they would fetch over 1 MB. Later ones are paced by their estimated cost, like any copy. Bounds are ignored, since their audit reads every cell.
 
 Arrays of JAX and PyTorch on the CPU are read in place. Sent the device's way, a maximum of speed over a million cells took JAX 30 ms on two cores, and a probe 0.19 ms.
+
+## Compiling
+
+A rank billed each answer by its own thread's CPU clock, but JAX compiles partly in other threads. The status, which uses the wall clock, showed the whole cost, while the asker paid for about half.
+One client asked for the maximum of a new expression as often as it was let, for 150 s. JAX ran on the CPU by the device's way, with 25 ms steps and 0.4 s for each kernel. These are single runs on eight quiet cores.
+
+| A reduction on a device is billed by | Added in all | In the first 30 s | After that | The status's mean |
+|---|---|---|---|---|
+| The thread's CPU clock | 8.1% | 14.0% | 6.8% | 8.6% |
+| **The wall clock** | 3.9% | 7.2% | 3.1% | 3.8% |
+
+The step that compiles is still 0.4 s longer. Compiling in a thread would need the cells fetched meanwhile, which for a large field takes as long, so it was not built.
+No GPU could be had, so CuPy's kernels have still only been compiled, and never run.
