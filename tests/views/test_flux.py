@@ -97,3 +97,12 @@ def test_a_line_is_not_cut_short_at_a_globes_seam():
     assert ask(nodes, "flux", x="0", y="1", start=[360, 0], end=[0, 0])["value"] == pytest.approx(40_075_017)
     with pytest.raises(BadRequest, match="longitude"):
         ask(nodes, "flux", x="0", y="1", start=[-80, 50], end=[20, 50])
+
+
+@pytest.mark.parametrize(
+    ("end", "flow", "components"), [([0.5, 200], 200, 1), ([200.5, 0], -400, 1), ([0.6, 200], 199.8, 2)]
+)
+def test_only_a_component_that_crosses_the_line_is_sent(end, flow, components):
+    nodes, rounds = on_nodes(*plain(256, 256, 1), 1), []
+    found = ask(nodes, "flux", x="1 + 0 * level", y="2 + 0 * level", start=[0.5, 0], end=end, rounds=rounds)
+    assert found["value"] == pytest.approx(flow) and sum(map(len, rounds[0])) // (8 * 200) == components

@@ -56,8 +56,10 @@ class Flux(Several):
             segments.append(formats.SEGMENT.pack(first, first + count, *start, 0, *end, 0, *shares))
             first += count
         line = args | {"via": [], "samples": samples + 1, "length": 1.0, "packed": False}
-        lists = formats.lists(segments=b"".join(segments))
-        plans = [Line().along(basis, line | {"field": args[axis]}, lists) for axis in "xy"]
+        plans = []
+        for axis, crosses in zip("xy", steps.any(0)[::-1], strict=True):  # A component along the line adds nothing.
+            lists = formats.lists(segments=b"".join(segments if crosses else segments[:1]))
+            plans.append(Line().along(basis, line | {"field": args[axis]}, lists))
         args |= {"steps": steps, "fields": [args["x"], args["y"]]}
         return self.together(args, f"{Line.__module__}:Line", plans)
 
