@@ -11,8 +11,11 @@ from multiprocessing import get_context
 
 import pytest
 
+from livesteer.agent.ranks import NodeRanks
+from livesteer.wire import tree
 from tests.simulator.network import End
 from tests.simulator.seams import watch
+from tests.simulator.test_monitors import done
 from tests.simulator.traffic import Stream, Team, probe
 from tests.simulator.world import Shape, World
 
@@ -65,3 +68,19 @@ def test_most_entries_and_all_receipts_ride_along():
         down, up = messages_a_step(world, 100)
         assert world.roles["gateway0"].run_state.applied == 70
     assert down < 1.3 and up < 1.1
+
+
+@pytest.mark.parametrize("step_s", [STEP_S, 1.0])
+def test_the_fast_path_sends_the_answers_beside_a_record_and_after_a_look_between_boundaries(step_s):
+    """Python would copy them once more. In a long step the agent's timer has it look at the ranks."""
+    by_python = []
+    with World(Shape(3, 1, 2, 2, step_s, 0.05, lane="boundary", splitting=0.0, checkpoint_every=10**6)) as world:
+        world.boot()
+        team = Team(world, "team", 3)
+        team.clients[0].call(lambda run: done(run.record("gauge", "row", "probe", {"field": "level", "at": (1, 0.5)})))
+        queries = Stream(team, probe, 10 / step_s)
+        world.run(10 * step_s)
+        with watch(NodeRanks, "take_answers", after=lambda _, taken: by_python.extend([it.serial for it in taken])):
+            world.run(40 * step_s)
+        assert queries.served == 1 and not team.clients[0].call(lambda run: run.series("gauge")).gaps
+    assert by_python.count(tree.TURN) >= 2 * 39 and by_python.count(tree.BOUNDARY) < 2 * 3 * 4

@@ -223,6 +223,11 @@ class Agent:
         ranks = self._ranks
         fast_path = self._fast_path
         is_usual, was_sending = fast_path.has_usual_answers(), fast_path.is_sending
+        answers: list[tree.Answers] = []
+        if was_sending and not is_usual and ranks.attempt == frames.attempt:
+            # The backlog needs the monitors' answers, but the far larger ones behind them can go by the fast path.
+            answers = ranks.take_answers(is_rung, only_turns=True)
+            is_usual = bool(answers) and fast_path.has_usual_answers()
         fast_path.stop_sending()
         if not frames.readers:
             return
@@ -241,7 +246,7 @@ class Agent:
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
         self.answerer.pin_ahead()
-        answers = [] if is_usual else ranks.take_answers(is_rung)
+        answers += [] if is_usual else ranks.take_answers(is_rung)
         for message in answers:
             if message.serial == tree.TURN:
                 self._backlog.keep(message, frames.readers[0].ints[control.SIZE])

@@ -6,7 +6,7 @@ import contextlib
 import math
 from collections import defaultdict
 from functools import lru_cache
-from itertools import product
+from itertools import product, takewhile
 from pathlib import Path
 from time import monotonic
 
@@ -136,10 +136,11 @@ class NodeRanks:
                 self._catalogue = self._before = with_former(newest(list(map(_decode_catalogue, files))), self._before)
         return self._catalogue
 
-    def take_answers(self, is_patient: bool = False) -> list[tree.Answers]:
+    def take_answers(self, is_patient: bool = False, only_turns: bool = False) -> list[tree.Answers]:
         """What the ranks have left, put together where it is from one boundary and for the same batches.
 
         If it `is_patient`, it leaves the answers of ranks that are a little ahead, to go with the others'.
+        With `only_turns` it takes just the monitors' answers that come before any others.
         """
         last_step = self._slowest_step() if is_patient else math.inf
         groups: dict[outbox.Label, list[tuple[int, memoryview]]] = defaultdict(list)
@@ -150,6 +151,8 @@ class NodeRanks:
                 ahead = [len(data) for label, data in labelled if label[5] > last_step]
                 if 0 < len(ahead) <= _AHEAD_MAX and max(ahead) <= _AHEAD_BYTES_MAX:
                     del labelled[-len(ahead) :]
+                if only_turns:
+                    labelled = list(takewhile(lambda it: it[0][0] == tree.EVERY_GATEWAY, labelled))
                 taken.append((box, len(labelled)))
                 for label, data in labelled:
                     groups[label].append((rank, data))
