@@ -51,6 +51,7 @@ class Canvas:
         if grid.stagger and (levels != self.level).any():
             raise BadRequest("staggered values of several levels lie on no one grid; save a window, or use .zarr")
         self.averages = bool((levels > self.level).any())
+        self._table = np.asarray(fields.patches)  # A record array is many times slower to index.
         self._region = None if fields.region is None else Region.from_wire(fields.region)
         # The pieces that are painted, coarsest first: each one's patch, and its box in that patch's level.
         self._patches = np.argsort(levels, kind="stable")
@@ -120,14 +121,14 @@ class Canvas:
         """One piece's values in a box of the canvas's cells. If those are averaged: their sums, and their weights."""
         fields, patch = self.fields, self._patches.item(piece)
         by_level, level = fields.grid.by_level, self._levels.item(piece)
-        own_level, origin = int(fields.patches["level"][patch]), fields.patches["lo"][patch].tolist()
+        own_level, origin = self._table["level"].item(patch), self._table["lo"][patch].tolist()
         own, target = by_level[own_level][0], by_level[self.level][0]
         fine = by_level[max(level, self.level)][0]  # The piece is first painted on this level.
         up, down = [a // b for a, b in zip(own, fine, strict=True)], [a // b for a, b in zip(target, fine, strict=True)]
         lo, hi = first, end
         if level > self.level:
-            lo = np.maximum(np.multiply(first, down), self._lo[piece]).tolist()
-            hi = np.minimum(np.multiply(end, down), self._hi[piece]).tolist()
+            lo = [max(at * by, own) for at, by, own in zip(first, down, self._lo[piece].tolist(), strict=True)]
+            hi = [min(at * by, own) for at, by, own in zip(end, down, self._hi[piece].tolist(), strict=True)]
         layers = slice(lo[-1] // up[-1] - origin[-1], (hi[-1] - 1) // up[-1] + 1 - origin[-1])
         origin[-1] += layers.start
         values = None if field is None else enlarged(fields.cells(field, patch, layers), origin, up, lo, hi)
@@ -146,6 +147,9 @@ class Canvas:
             values = values if self.averages or dtype.kind != "f" else np.where(is_selected, values, np.nan)
         if level <= self.level:
             return values, is_selected
+        if field and is_selected is True and not any([at % by for at, by in zip(lo + hi, 2 * down, strict=True)]):
+            split = [it for a, b, by in list(zip(first, end, down, strict=True))[::-1] for it in (b - a, by)]
+            return values.reshape(split).sum(tuple(range(1, len(split), 2)), np.float64) / math.prod(down), 1.0
         sums = [np.broadcast_to(it, np.subtract(hi, lo)[::-1]) for it in (values, is_selected)]
         for axis, (a, b, start, by) in enumerate(list(zip(first, end, lo, down, strict=True))[::-1]):
             starts = np.maximum(np.arange(a, b) * by - start, 0)

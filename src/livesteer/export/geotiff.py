@@ -58,6 +58,11 @@ def _blocks(raster: Raster) -> Iterator[tuple[int, str, Box, Any]]:
             yield band, name, (slice(height - rows.stop, height - rows.start), columns), window(rows, columns)
 
 
+def _checksum(values: np.ndarray) -> int:
+    """Of its rows' sums, since a CRC of every byte took a third of the time."""
+    return zlib.crc32(values.view(f"u{values.itemsize}").sum(1).data)
+
+
 def _transform(raster: Raster) -> Any:
     (west, south), (across, up), height = raster.low, raster.spacing, _shape(raster)[0]
     return library("rasterio", "geotiff").Affine(across, 0, west, 0, -up, south + height * up)
@@ -84,14 +89,14 @@ def _write(raster: Raster, sums: list[int], path: Path) -> None:
             for (band, _, _, window), following in zip(blocks, [*blocks[1:], None], strict=True):
                 values, ahead = ahead.result(), painter.submit(paint, *following[1:3]) if following else ahead
                 file.write(values[None], [band], window)
-                sums.append(zlib.crc32(values.data))
+                sums.append(_checksum(values))
 
 
 def _reads_back(raster: Raster, sums: list[int], path: Path) -> bool:
     rasterio = library("rasterio", "geotiff")
     try:
         with rasterio.open(path) as file:
-            whole = [zlib.crc32(file.read(band, window=window)) for band, _, _, window in _blocks(raster)] == sums
+            whole = [_checksum(file.read(band, window=window)) for band, _, _, window in _blocks(raster)] == sums
             whole = whole and file.transform == _transform(raster) and file.tags().keys() >= raster.facts.keys()
             system, bounds = file.crs and file.crs.to_wkt(version="WKT2_2019"), tuple(file.bounds)
     except (OSError, rasterio.errors.RasterioError):
