@@ -48,3 +48,23 @@ Now a run whose end no gateway saw may have reached any step.
 
 It needs no model of etcd's transactions. Records are hash-chained, so it collects every record that was ever offered and takes the longest chain. Only the last record can be a race's loser, and the marks settle that for every acked command.
 The gateways' stores are opened as they are if one has all that the others have, and merged into a temporary file otherwise.
+
+## What it costs
+
+The demo had four ranks, steps of 100 ms and the default budget, with one track of 500 by 500 and one record of two gauges. Each row is one run on eight quiet cores, and the shares are the status's own.
+
+| `keep_every` | Monitors, % of a step | Agents, % | A `max` query's p99 |
+|---|---|---|---|
+| None | 1.2 | 0.07 | 6 ms |
+| 10, with three gateways | 1.6 | 0.12 | 9 ms |
+| 1 | 4.4, and the newer record was thinned | 0.35 | 412 ms |
+
+So a map costs a rank about 3.4 ms, or 0.05 µs for each of its samples. Our first guess of 0.02 let the last case in, so the gateway's estimate now has the measured figure.
+
+| Call | ms |
+|---|---|
+| `kept(at_step=)`, among 20 and among 1,024 stored maps | 25 to 36, and 38 to 45 |
+| `area(where=)` | 12 |
+| A probe of 30,000 points, which took up to 13 s of the live mesh | 150 |
+| Totals of 2,000 polygons | 1,600 to 1,800 |
+| `livesteer.open`, with SQLite, and with three etcd members and 419 commands | 170 to 860, and 880 |

@@ -107,7 +107,9 @@ def test_a_run_that_was_killed_outright_has_all_that_it_had_shown(start_cluster,
     cluster = start_cluster(gateways=gateways, **ROOMY)
     with cluster.connect(timeout=TIMEOUT_S) as run:
         check(run, step := steer(run))
-        shown, last = run.series("gauges").steps, run["breach"].set(inflow=7.0).index
+        for it in range(200):  # etcd has packed most of these, and has the last only in its write-ahead log.
+            last = run["breach"].set(inflow=float(it)).index
+        shown = run.series("gauges").steps
         for name in sorted(cluster.names(), key=lambda it: not it.startswith(("log", "gateway"))):
             if name.startswith(("log", "gateway", "agent")):
                 cluster.hold(name)
@@ -115,7 +117,8 @@ def test_a_run_that_was_killed_outright_has_all_that_it_had_shown(start_cluster,
     cluster.close()
     before = contents(cluster.folder)
     with livesteer.open(cluster.folder) as ended:
-        assert ended.history()[-1].index == last and set(shown) <= set(ended.series("gauges").steps)
+        assert [it.index for it in ended.history(limit=1000)] == list(range(1, last + 1))
+        assert set(shown) <= set(ended.series("gauges").steps)
         assert ended["water"].kept("oldest", at_step=step).step == step
         newest = ended["water"].kept("oldest", allow_partial=True)
         assert newest.step >= step and newest.max().value == newest.step

@@ -24,7 +24,7 @@ from livesteer.wire import api
 _SAMPLING_US, _TRACK_US = 30.0, 4.0  # with warm caches
 _COLD_MAX, _WARM_S = 4.0, 0.01  # Longer steps leave them colder, and those two up to so many times costlier.
 _FOLD_US, _READ_US, _WORK_US = 0.003, 0.004, 0.001  # for a sample: itself, each field, and its expression's weight
-_MAP_US, _MAP_SAMPLE_US = 150.0, 0.02  # to leave an interim map on the node; see journal/kept-maps.md
+_MAP_US, _MAP_SAMPLE_US = 300.0, 0.05  # to leave an interim map on the node; see journal/kept-maps.md
 
 
 def make(run_state: RunState, call: api.Call) -> Command:

@@ -142,6 +142,8 @@ def test_vertices_on_the_walls_are_in_a_region_that_reaches_them_and_nans_count_
         assert (total["count"], total["nonfinite"], total["nonfinite_position"]) == (80, 1, [4, 4])
         assert 62 < total["area"] < 64 and np.isfinite(total["value"])
     assert run.ask("probe", field="heat", at=[3, 4])["value"] == 7
+    named = run.ask("probe", field="heat", at={"quay": [3, 4]})
+    assert (named["value"].tolist(), named["names"]) == ([7], ["quay"])
     with pytest.raises(BadRequest, match="heat is on vertices, and where reads a field on cells"):
         run.ask("max", field="heat", where="depth > 0")
 
