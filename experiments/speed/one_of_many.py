@@ -5,6 +5,7 @@
 The ranks hold Saltmarsh's whole coast, but declare it as one square of a mesh that is 22 times as wide. PLACE is `hot`,
 where most queries fall, or `cold`. Steps are paced, and as uneven as on 479 machines. See account.py for the output.
 With WIDE=1 it is one node of 121: 32 ranks on all but two cores, three gateways, and steps of about 250 ms.
+With SIDE=8 it is one core of 64, and with SIDE=32 one of 1,024: four ranks, three gateways, and the same steps.
 """
 
 from __future__ import annotations
@@ -23,17 +24,19 @@ from typing import Any
 import numpy as np
 
 SIDE, RANKS, GATEWAYS, PACE = (11, 32, 3, 0.44) if os.environ.get("WIDE") else (22, 8, 5, 1.0)
+SIDE, RANKS, GATEWAYS, PACE = (
+    (int(side), 4, 3, 0.44) if (side := os.environ.get("SIDE")) else (SIDE, RANKS, GATEWAYS, PACE)
+)
 STEPS_MS = (391, 510, 411, 772, 524, 500, 407, 785, 485, 520, 605, 777, 517, 465, 492, 814, 371, 513, 491, 1104)
 
 
-def solve(place: str, *options: str) -> None:
+def widen(place: str) -> None:
+    """Make the mesh that Saltmarsh declares one square of a wider one."""
     import livesteer
-    from saltmarsh import cli, simulation
 
     hottest = np.random.default_rng([1, 0]).uniform(0.15, 0.85, 2)
     square = (hottest * SIDE).astype(int) if place == "hot" else np.array([1, 1])
-    declare, set_layout, pace = livesteer.Steering.mesh, livesteer.Mesh.set_layout, simulation._Clock.pace
-    steps_ms = itertools.cycle(STEPS_MS)
+    declare, set_layout = livesteer.Steering.mesh, livesteer.Mesh.set_layout
 
     def declare_wider(self: Any, name: str, cells: Any, **rest: Any) -> Any:
         square[:] *= cells
@@ -44,6 +47,13 @@ def solve(place: str, *options: str) -> None:
         set_layout(self, level, np.reshape(lo, (-1, 2)) + shift, np.reshape(hi, (-1, 2)) + shift, row=row)
 
     livesteer.Steering.mesh, livesteer.Mesh.set_layout = declare_wider, set_moved
+
+
+def solve(place: str, *options: str) -> None:
+    from saltmarsh import cli, simulation
+
+    widen(place)
+    pace, steps_ms = simulation._Clock.pace, itertools.cycle(STEPS_MS)
     simulation._Clock.pace = lambda self, _: pace(self, PACE * next(steps_ms) / 1e3)
     cli.main(options, "saltmarsh")
 
