@@ -57,6 +57,7 @@ class Steering:
     """
 
     _PUBLISHER: ClassVar[type[Publisher]] = Publisher
+    _MAY_END_PLAINLY: ClassVar[bool] = True  # False where every step must pass through `_apply` and `publish`.
 
     def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
         self._comm = comm
@@ -305,6 +306,9 @@ class Steering:
         try:
             if proposal:
                 last = self._boundary.vote_first(self.step, proposal, bool(last))
+                may_be_plain = self._MAY_END_PLAINLY and not (last or proposal.least is None or commands.failures.held)
+                if may_be_plain and (effects := self._boundary.end_plainly(self.step, self._time)) is not None:
+                    return proposal.value(), effects
             effects = self._apply(last)
             if proposal and proposal.least is None:
                 self._boundary.propose_again(proposal)

@@ -169,8 +169,9 @@ class Bindings:
 
     def __exit__(self, *_: object) -> None:
         self.holding -= 1
-        if not self.holding:
-            self.forget()
+        if not self.holding and (self.answers or self.writable):
+            self.answers.clear()
+            self.writable.clear()
 
     def forget(self) -> None:
         self.answers.clear()
@@ -179,7 +180,8 @@ class Bindings:
     def run_solver(self, function: Callable[..., Any], /, *given: Any, **named: Any) -> Any:
         """For a handler, a reaction or a hook, any of which may move the solver to other arrays."""
         holding, self.holding = self.holding, 0
-        self.forget()
+        if self.answers or self.writable:
+            self.forget()
         began_s = monotonic()
         try:
             return function(*given, **named)

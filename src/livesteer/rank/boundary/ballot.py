@@ -28,6 +28,7 @@ from livesteer.rank.log.ledger import Ledger
 from livesteer.wire import codec
 
 RELAY_BYTES_MAX = 128 * 1024
+APPLIED_AT = 2  # This word and the next say how far the ranks have applied.
 _RANKS_MAX = 1 << 20
 _PATIENCE_MAX = 256
 _RUNGS = (0, 1, 2, 3, 4, 5, 6, 8, 12, 32, 256)

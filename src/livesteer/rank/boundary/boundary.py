@@ -46,7 +46,7 @@ from livesteer.rank.log.opening import AttemptStart
 from livesteer.rank.monitors.early_checkpoints import Publishing
 from livesteer.rank.monitors.monitors import Duties
 from livesteer.rank.objects.catalogue import Objects
-from livesteer.rank.phase import PUBLISH, after
+from livesteer.rank.phase import PUBLISH, PUBLISHED, after
 from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
 
@@ -140,7 +140,8 @@ class Boundary:
             self._decide()
         elif voter.asked and are_answers_due(self._situation, self._rhythm):
             self._situation.due.answers = True
-        self._look()
+        if not self._situation.is_chosen:  # Within `end_step`, the solver can't ask whether anything is looking.
+            self._look()
         sensor.add_quick(sensor.left_at)
         return value
 
@@ -188,6 +189,45 @@ class Boundary:
         )
         return is_last
 
+    def end_plainly(self, step: int, time: float) -> frozenset[str] | None:
+        """`apply` and `publish` in one, after `vote_first`. Returns the effects, or None if it takes those two calls.
+
+        It serves most steps: those with no monitors and no new declarations, whose commands have all passed their vote.
+        """
+        commands, voter, presenter, sensor = self._commands, self._voter, self.presenter, self._sensor
+        situation, due = self._situation, self._situation.due
+        if self._is_full or self._duties.busy or self._publisher.redeclared or self._objects.unshown:
+            return None
+        if (commanded := self._commanding) and (voter.compare_due or not commands.has_only_passed(due.last)):
+            return None
+        if presenter.passed_word[0] <= step:
+            presenter.passed_word[0] = step + 1
+        self._count_step()
+        voter.note_publish(step)
+        presenter.ordinal += 1
+        commands.phase = PUBLISHED
+        situation.is_chosen = presenter.is_deferring = False
+        effects, settled, self._settled = NOTHING, self._settled, False
+        if commanded or settled:
+            self.accounts.commands_step = step
+            presenter.take_outside_time(COMMANDS if commanded else UPKEEP)
+        if commanded:
+            sensor.begin()
+            effects = commands.conclude_passed(self._first_s, self._effects_s)
+            voter.note_applied()
+            self._commanding, self._effects_s, self.accounts.is_commanded = False, 0.0, True
+            self._may_fall_due = self._rhythm.regular or self._rhythm.copy_due or voter.ballot.frontier > due.last
+            sensor.end(COMMANDS)
+        elif not (due.answers or due.frame or settled):
+            self._end_showing()
+            return effects
+        else:
+            sensor.begin()
+        presenter.begin()
+        presenter.show(step, time, commanded, settled)
+        self._end_showing()
+        return effects
+
     def propose_again(self, proposal: Proposal) -> None:
         """Once the state has changed since the last reduction that carried it. Collective."""
         self._sensor.begin()
@@ -209,22 +249,14 @@ class Boundary:
             presenter.passed_word[0] = int(step) + 1
         if not situation.is_chosen:
             self._proposed_words = None
-        self._reduces = self._agreed
         presenter.is_deferring = looking.is_reopened and self._keeps_its_word()
         alone = not (self._agreed or self._skips) and self._vote_alone(step)
         began = clock.now_s()
         looked = looking.work.end() if looking.has_asked else (0.0, 0.0)
-        if self._skips:
-            self._skips -= 1
-            presenter.words[BALLOTS] += 1
-        elif self._voted:
-            self._skips = self._rhythm.skipped_steps
-        self._sensor.steps += 1
-        situation.steps += 1
+        self._count_step()
         looking.is_due = True
         if looking.has_asked:
             looking.note_apply()
-        self._agreed = self._voted = False
         if situation.due.answers or situation.due.frame:
             presenter.begin()
         if looked[0]:
@@ -279,13 +311,7 @@ class Boundary:
             if is_showing:
                 self._sensor.begin()
                 presenter.show(step, time, False, False)
-        presenter.is_updated = False
-        if self._voter.persistent_least < inf and presenter.plan_persistent():
-            self._situation.due.answers = self._may_fall_due = True
-            if self._agreed:
-                self._look()
-        if self._bindings.bounded:
-            self._bindings.end_bounds()
+        self._end_showing()
 
     def meet_to_save(self, step: int) -> None:
         """Raises unless all ranks are taking a checkpoint. A ballot that is under way stays so. Collective."""
@@ -338,6 +364,26 @@ class Boundary:
     def start_clock(self) -> None:
         self.presenter.forget_outside_time()
         self._sensor.start()
+
+    def _count_step(self) -> None:
+        if self._skips:
+            self._skips -= 1
+            self.presenter.words[BALLOTS] += 1
+        elif self._voted:
+            self._skips = self._rhythm.skipped_steps
+        self._sensor.steps += 1
+        self._situation.steps += 1
+        self._reduces = self._agreed
+        self._agreed = self._voted = False
+
+    def _end_showing(self) -> None:
+        self.presenter.is_updated = False
+        if self._voter.persistent_least < inf and self.presenter.plan_persistent():
+            self._situation.due.answers = self._may_fall_due = True
+            if self._agreed:
+                self._look()
+        if self._bindings.bounded:
+            self._bindings.end_bounds()
 
     def _publishing(self) -> Publishing:
         steps = self._situation.steps
@@ -622,3 +668,4 @@ class Boundary:
         presenter.show(step, time, news, self._settled)
         self._settled = False
         self._duties.complete_checkpoint(is_published=True)
+        self._is_full = False

@@ -33,7 +33,7 @@ from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
 from livesteer.rank.boundary import carry, parting
 from livesteer.rank.boundary.accounts import Accounts
-from livesteer.rank.boundary.ballot import Ballot
+from livesteer.rank.boundary.ballot import APPLIED_AT, Ballot
 from livesteer.rank.collectives.comm import Communicator, least_of
 from livesteer.rank.commands.commands import Commands
 from livesteer.rank.node import Node
@@ -52,6 +52,7 @@ _TOPICS = struct.Struct("2d")  # The news begins with whether it is of commands,
 _ACCOUNTS = struct.Struct(f"{Accounts.WIDTH}d")
 _LIKENESS = struct.Struct(f"{Likeness.WIDTH}d")  # It is voted with the accounts.
 _BALLOT = struct.Struct(f"{Ballot.WIDTH}d")
+_APPLIED = struct.Struct("2d")
 _ACCOUNTS_AT = _TOPICS.size
 _LIKENESS_AT = _ACCOUNTS_AT + _ACCOUNTS.size
 _BALLOT_AT = _LIKENESS_AT + _LIKENESS.size
@@ -141,6 +142,11 @@ class Voter(Votes):
         ledger = self._ledger
         self._have = have = ledger.have
         self.stirred = have > self.ballot.frontier or have != self._cast_have or ledger.batches != self._batches
+
+    def note_applied(self) -> None:
+        """For entries that a ballot has applied on all ranks. No further one need have news just to compare that."""
+        _APPLIED.pack_into(self._copy, _BALLOT_AT + 8 * APPLIED_AT, self._ledger.applied, -self._ledger.applied)
+        self._news[:] = self._copy
 
     def follow_node(self, node: Node | None) -> None:
         """Call it whenever the rank may have moved to other files. Private words stand in for any that it lacks."""

@@ -72,6 +72,7 @@ class _Publisher(Publisher):
 
 class CheckedSteering(Steering):
     _PUBLISHER = _Publisher
+    _MAY_END_PLAINLY = False
     _publisher: _Publisher
 
     def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:

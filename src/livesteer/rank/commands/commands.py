@@ -315,6 +315,19 @@ class Commands:
         is_all = bool(passed) and self.ledger.applied + len(passed) == last
         return is_all and passed[-1].result is not None and not self.runs_solver(passed[-1].command)
 
+    def has_only_passed(self, last: int) -> bool:
+        """Whether those entries are all that this boundary has to see to."""
+        return self.has_passed_up_to(last) and not (self.busy or self.deletions.unwritten)
+
+    def conclude_passed(self, batch_s: float, aftermath_s: float) -> frozenset[str]:
+        """In place of `apply` and `publish`, if it `has_only_passed` entries. See `note_cost` and `add_cost`."""
+        self.changes += 1
+        self._note_passed()
+        self.note_cost(batch_s)
+        self.add_cost(aftermath_s)
+        self._fates.write(self.timeline.time)
+        return self.take_effects()
+
     def run_tentatively(self, commands: list[Command], is_harmless: Callable[[], bool] | None = None) -> list[float]:
         """Returns this rank's votes, for `tentative.count`."""
         was_applying, self.applying = self.applying, True
