@@ -14,6 +14,7 @@ from weakref import ref
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer.budget import clock
 from livesteer.frames.folder import sweep
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
@@ -300,7 +301,7 @@ class Steering:
             raise UsageError("steering.looking can't tell what end_step will use; set the layouts in on_access")
         commands = self._commands
         self._reach(step, time if type(time) is float else model_time(time), "end_step")
-        proposal = Proposal(partial(self._publisher.bindings.run_solver, propose)) if propose else None
+        proposal = Proposal(propose, self._publisher.bindings) if propose else None
         commands.verdicts.proposal = proposal
         commands.holds_errors = True
         try:
@@ -393,6 +394,7 @@ class Steering:
 
     def _reach(self, step: int, time: float | None, call: str, last: bool = False) -> None:
         """Begin a boundary. The checking mode compares `call` and `last` between the ranks."""
+        began = clock.now_s()
         if type(step) is not int:
             step = _whole_step(step, call)
         if step <= self.step and not self._commands.is_ending:
@@ -401,9 +403,11 @@ class Steering:
             raise UsageError(f"{call} was called inside a command")
         if os.getpid() != self._pid and self._is_in_a_fork():
             raise UsageError(f"{call} was called in a child of the process that attached; attach after the fork")
-        self._boundary.reach(step, time)
+        self._commands.reach(step, time)
+        self._boundary.presenter.is_updated = False
         self._time = math.nan if time is None else time
         self.step = step
+        self._sensor.add_quick(began)
 
     def _apply(self, last: bool) -> frozenset[str]:
         time = self._commands.timeline.time
@@ -453,9 +457,9 @@ class Steering:
         """A child that exits through the solver's `with` or `finally` must leave the run and its ranks alone."""
         return os.getpid() != self._pid and bool(self.attempt or self._comm.size > 1)
 
-    def charge_binding(self, clock: Callable[[], float]) -> None:
-        """For a binding to another language: `clock` gives the seconds it has used, which count as upkeep."""
-        self._boundary.presenter.follow_binding(clock)
+    def charge_binding(self, spent_s: Callable[[], float]) -> None:
+        """For a binding to another language: `spent_s` gives the seconds it has used, which count as upkeep."""
+        self._boundary.presenter.follow_binding(spent_s)
 
     def stop_clock(self) -> None:
         """Leave what follows out of the budget, as steps that a benchmark runs unsteered. Call it on every rank."""

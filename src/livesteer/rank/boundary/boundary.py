@@ -133,7 +133,15 @@ class Boundary:
         elif self._skips:
             return self._agree_without_ballot(value, riders)
         voter.cast(value, step, self._commands.habits, self._objects.changed)
-        self._reduce(voter.votes, riders) if riders else self._untimed.minimum(voter.votes)
+        if not riders:
+            self._untimed.minimum(voter.votes)
+        elif seats := voter.seats.get(len(riders)) or voter.make_seats(len(riders)):
+            both, words, at = seats
+            words.pack_into(voter.memory, at, *riders)
+            self._untimed.minimum(both)
+            riders[:] = words.unpack_from(voter.memory, at)
+        else:
+            self._reduce(voter.votes, riders)
         value = voter.count(True)
         self._voted = True
         if voter.eventful or self._may_fall_due or self._commanding:
@@ -144,13 +152,6 @@ class Boundary:
             self._look()
         sensor.add_quick(sensor.left_at)
         return value
-
-    def reach(self, step: int, time: float | None) -> None:
-        """Call it first at every boundary."""
-        began = clock.now_s()
-        self._commands.reach(step, time)
-        self.presenter.is_updated = False
-        self._sensor.add_quick(began)
 
     def tell_looking(self) -> bool:
         """The solver's work from here to `apply` is timed. With no `agree` the answer is always yes, for no cause."""
@@ -169,11 +170,16 @@ class Boundary:
         situation = self._situation
         situation.is_chosen = True
         self._first_s = 0.0
-        waiting = self._count_waiting()
-        forcing = self._force_early() if self._commands.is_forced else []
+        waiting = self._count_waiting() if self._voter.ballot.frontier > self._ledger.applied else 0
+        forcing = self._force_early() if self._commanding and self._commands.is_forced else []
         votes, is_final = self._run_first() if waiting else ([], True)
         # The solver is not asked between a command and its handler or reaction. The meeting after those carries it.
-        words = self._ask(proposal, bool(votes)) if is_final else [0.0] * (self._proposed_words or 0)
+        if not is_final:
+            words = [0.0] * (self._proposed_words or 0)
+        elif votes or not situation.steps % _TIMED_STEPS:
+            words = self._ask_timed(proposal, bool(votes))
+        else:
+            words = proposal.words_of(proposal.function())
         self._proposed_words = proposal.width = len(words)
         if is_final and self._ahead and len(votes) == waiting < COMMANDS_MAX and self._voter.take_in():
             votes += self._run_ahead(proposal, words)
@@ -472,10 +478,8 @@ class Boundary:
         with self._sensor.aside(UPKEEP):
             return anywhere(self._comm, self.looking.was_told_no)
 
-    def _ask(self, proposal: Proposal, is_commanded: bool) -> list[float]:
+    def _ask_timed(self, proposal: Proposal, is_commanded: bool) -> list[float]:
         """Commands are charged for what they add to the time that the solver usually takes."""
-        if not is_commanded and self._situation.steps % _TIMED_STEPS:
-            return proposal.ask()
         self._effects.begin(is_commanded, sampled=True)
         began_s = clock.held_s()
         words = proposal.ask()

@@ -127,7 +127,7 @@ class Presenter:
             served = bool(self._duties.busy) and self._serve(step, time)
             if self._voter.parted:
                 self._duties.end(int(step), Publishing.DONE)
-            if (answering or keeping) and (self.on_access or self._objects.audited):
+            if (keeping and self.on_access) or ((answering or keeping) and self._objects.audited):
                 self._prepare_objects()
             if answering:
                 self._answer(step, time)
@@ -279,7 +279,9 @@ class Presenter:
         batches = self._voter.take_batches()
         self._situation.due.answers = self._voter.asked  # A later ballot may have come before this `publish`.
         self._situation.answered_at = self._situation.steps
-        self._publisher.fetching_s = 0.0
+        began_s = clock.now_s()
+        self.update_objects()
+        self._publisher.fetching_s = clock.now_s() - began_s
         if node := self.node:
             self.words[ANSWERING] = AT_QUERIES
             self._lane.answer(

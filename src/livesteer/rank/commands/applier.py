@@ -29,7 +29,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.commands import reach, stage
-from livesteer.commands.cells import cuts
 from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
 from livesteer.compat.rules import CURRENT, Rules, rules_of
 from livesteer.frames.receipts import end_with
@@ -38,7 +37,6 @@ from livesteer.model.entries import RAN, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
-from livesteer.model.staggering import stagger_of
 from livesteer.model.units import changed_unit, units_of
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.bindings.storage import is_writable
@@ -180,13 +178,16 @@ class Applier:
 
     def try_out(self, command: Command) -> Tried:
         """Do as much of a command as can be taken back. It calls no collective."""
+        target = self.targets.get(command.key)
+        is_missed = command.builtin and self._passes_by(target, command)
+        if is_missed and not self._reactions.follow(command.effects):
+            return _PASSED_BY
         self._begin(rules_of(command.format))
         self._prepare_solver(command)
-        target = self.targets.get(command.key)
         is_write = command.builtin and type(command.args.get("field")) is str
         if target is None:  # The holders of parameters must first tell this rank their values.
             return Tried(_ABSENT) if is_write else _NOT_TRIED
-        if is_write and _passes_by(target, command) and self._form_of(command) in self._found:
+        if is_missed:
             return _PASSED_BY
         finding, staged = self._examine(command, (), True, {})
         if finding.fate == "rejected":
@@ -238,6 +239,13 @@ class Applier:
                 proposal.ask()
             self._bindings.edited &= edited  # What it has edited is not the command's doing.
 
+    def _passes_by(self, target: Steerable | None, command: Command) -> bool:
+        """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
+        args = command.args
+        if not isinstance(target, Mesh) or "value" not in args or "ids" in args or type(args.get("region")) is not list:
+            return False
+        return self._form_of(command) in self._found and target.lacks(args.get("field"), args["region"])
+
     def _sets_plain_values(self, command: Command) -> bool:
         """Whether it is a set of parameters that can't fail, and so needs no word from the other ranks."""
         if not (command.builtin and isinstance(target := self.targets.get(command.key), Parameters)) or command.blob:
@@ -276,7 +284,7 @@ class Applier:
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays, is_whole=True)
         target = self.targets.get(command.key)
         staged: Staged | None
-        if not command.surveyed and self._form_of(command) in self._found and _passes_by(target, command):
+        if not command.surveyed and self._passes_by(target, command):
             found: dict[str, Any] = {}
             finding = _MISSED
             staged = UNTOUCHED
@@ -671,16 +679,6 @@ class Applier:
         if command.builtin and isinstance(target, Parameters) and self.rules.vets_first:
             return target.conform(arguments)
         return arguments
-
-
-def _passes_by(target: Steerable | None, command: Command) -> bool:
-    """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
-    if not isinstance(target, Mesh) or "value" not in command.args or "ids" in command.args:
-        return False
-    spec = target.spec
-    box = command.args.get("region")
-    field = command.args.get("field")
-    return type(box) is list and field in spec.fields and not cuts(spec, target.layout, box, stagger_of(spec, field))
 
 
 def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:

@@ -83,7 +83,20 @@ from livesteer.rank.log.ledger import Ledger, decode_command
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.log.payloads import Payloads
 from livesteer.rank.log.repeats import FINAL, Repeats
-from livesteer.rank.phase import APPLY, CLOSED, FINISHED, LAST, PUBLISH, PUBLISHED, SEAL, SEALED, STARTING, Move, after
+from livesteer.rank.phase import (
+    APPLIED,
+    APPLY,
+    CLOSED,
+    FINISHED,
+    LAST,
+    PUBLISH,
+    PUBLISHED,
+    SEAL,
+    SEALED,
+    STARTING,
+    Move,
+    after,
+)
 from livesteer.wire import codec
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
@@ -250,11 +263,10 @@ class Commands:
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
-        self.phase = after(self.phase, APPLY, self.timeline.step)
+        self.phase = APPLIED if self.phase is PUBLISHED else after(self.phase, APPLY, self.timeline.step)
         if self._reactions.effects and self.timeline.step == self.resumed.step:
             self._repeated_at = step
         self.timeline.reach(step, time)
-        self.timeline.untimed_call = time is None
 
     def force_early(self) -> list[float]:
         """For `end_step`: move the parameters that follow series, if that needs no collective. Returns two votes."""

@@ -32,6 +32,7 @@ class Timeline:
         self.step_before = self.step
         self.step = step
         self.time = time
+        self.untimed_call = time is None
 
     def compare(self, next_time: float) -> None:
         """Collective. Afterwards the ranks agree on whether this time has come, though their times may still differ."""

@@ -163,13 +163,34 @@ class Fielded(Steerable):
         self.unchanged.discard(field)
 
     def array(self, field: str) -> Any:
-        """The field's present values, by row. Raises UsageError unless they are as declared, and fit the table."""
-        began_s = clock.now_s()
-        values = self.arrays((field,))[field]
-        self._publisher.fetching_s += clock.now_s() - began_s
-        if isinstance(values, UsageError):
-            raise values
-        return values
+        """The field's present values, by row. Raises UsageError unless they are as declared, and fit the table.
+
+        This runs with cold caches, so an array that is like the field's last one passes with no further call.
+        """
+        bindings, began_s = self._bindings, monotonic()
+        try:
+            if (binding := self.bound.get(field)) is None or binding in bindings.answers:
+                return self._fitted(field, self._read(field))
+            try:
+                values = binding.read()
+            finally:
+                bindings.solver_s += monotonic() - began_s
+            if (
+                type(values) is np.ndarray
+                and values.dtype is self.dtypes[field]
+                and values.shape in self._fitting[field]
+                and (field not in self.static or values is self.static_values.get(field))
+            ):
+                if bindings.holding:
+                    bindings.answers[binding] = values
+                return values
+            if type(values) is list and self._is_plain_list(field, values):
+                return self._remember(field, values.copy())
+            return self._fitted(field, self._take(field, values))
+        except Unusable as problem:
+            raise self._refusal(field, problem) from problem.__cause__
+        finally:
+            self._publisher.fetching_s += monotonic() - began_s
 
     def host_array(self, field: str) -> Any:
         """The same, but a `Remote` is fetched whole."""
@@ -190,32 +211,11 @@ class Fielded(Steerable):
         return not self._bindings.withheld
 
     def arrays(self, fields: Iterable[str] | None = None) -> dict[str, Any]:
-        """The same for several, or for every stored field, with its UsageError in place of any that can't be read.
-
-        This runs with cold caches, so an array that is like the field's last one passes with no further call.
-        """
+        """The same for several, or for every stored field, with its UsageError in place of any that can't be read."""
         found: dict[str, Any] = {}
-        answers = self._bindings.answers if self._bindings.holding else {}
         for field in self.dtypes if fields is None else fields:
             try:
-                if (binding := self.bound.get(field)) is None or binding in answers:
-                    found[field] = self._fitted(field, self._read(field))
-                    continue
-                values = self._bindings.call(binding.read)
-                if (
-                    type(values) is np.ndarray
-                    and values.dtype is self.dtypes[field]
-                    and values.shape in self._fitting[field]
-                    and (field not in self.static or values is self.static_values.get(field))
-                ):
-                    found[field] = answers[binding] = values
-                elif type(values) is list and self._is_plain_list(field, values):
-                    found[field] = self._remember(field, values.copy())
-                else:
-                    found[field] = self._fitted(field, self._take(field, values))
-            except Unusable as problem:
-                found[field] = self._refusal(field, problem)
-                found[field].__cause__ = problem.__cause__
+                found[field] = self.array(field)
             except UsageError as error:
                 found[field] = error
         return found

@@ -2,16 +2,17 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import reduce
 from time import monotonic, thread_time
 from typing import Any
 
 import numpy as np
 
-from livesteer._native import extent, patches_fit
+from livesteer._native import cut, extent, patches_fit
 from livesteer.model.errors import UsageError
 from livesteer.model.expressions import resolve
+from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout, MeshPart, PointsPart, Rows
 from livesteer.model.region import brief
 from livesteer.model.remote import Remote
@@ -79,6 +80,7 @@ class Mesh(Fielded):
             it: tuple((np.multiply(2, spec.ghosts_of(it)) + extras(stagger_of(spec, it), spec.dim)).tolist())
             for it in self.stored
         }
+        self._grid, self._staggers = grid_of(spec), {it: stagger_of(spec, it) for it in self.stored}
         self._vetted = False
         self._audits: dict[tuple[str, int], Audit] = {}  # by field and side
         # Bounds are ignored for fields with masks, which queries always scan, and once they have proved untrue.
@@ -144,6 +146,11 @@ class Mesh(Fielded):
             problem = self.misfit(field, f"{fault}, so replies may have been wrong; its bounds are no longer used")
             self._publisher.report(f"{self.key} bounds {field}", str(problem))
         return None if fault else bounds
+
+    def lacks(self, field: Any, box: Sequence[float]) -> bool:
+        """Whether it is a stored field, and this rank has none of its values in the box."""
+        grid, layout, stagger = self._grid, self.layout, self._staggers.get(field)
+        return stagger is not None and not cut(grid.native, layout.level, layout.lo, layout.hi, grid.box(box), stagger)
 
     def part(self) -> MeshPart:
         return super().part()  # type: ignore[return-value]
