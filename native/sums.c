@@ -36,12 +36,13 @@ INLINE double excess(double a, double b) { return a > b ? a - b : 0; }
 
 int sums_now(Sums *it, double *now) { return read_clock(it, NAME("now_s"), now); }
 
-/* A boundary's quick call that seems to take over a millisecond has lost its core. */
+/* No time is counted twice. A boundary's quick call that seems to take over a millisecond has lost its core. */
 int sums_add_quick(Sums *it, double began) {
     double now;
     if (sums_now(it, &now)) return -1;
     double spent_s = now - (began > it->aside_until ? began : it->aside_until);
     it->quick_s += spent_s < 1e-3 ? spent_s : 5e-5;
+    it->aside_until = now;
     return 0;
 }
 
@@ -129,6 +130,7 @@ static PyObject *end(Sums *it, PyObject *given) {
     long kind = PyLong_AsLong(given);
     if (kind < 0) return malformed(), NULL;
     if (restart(it)) return NULL;
+    if (sums_now(it, &it->aside_until)) return NULL;
     double held_s = it->began_s - began_s;
     if (kind == COMMANDS)
         it->commanded_s += held_s;

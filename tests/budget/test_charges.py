@@ -49,6 +49,7 @@ class Marsh(Run):
         self.water["bed"] = np.add(0, np.zeros((PATCHES, 4, 4)), out=self.steering.empty((PATCHES, 4, 4)))
         self.board, self.regridded = Board(self.cluster.node_dir("n"), 1, 1), False
         self.agent_s = 0.0  # for each step
+        self.has_one_call = False
 
     def advance(self):
         steering, self.step, self.now = self.steering, self.step + 1, self.now + STEP_S
@@ -60,6 +61,9 @@ class Marsh(Run):
             self.water.edit("bed", [0])[0], self.regridded = self.step, True
         self.board.cores[cores.ELSEWHERE] += self.agent_s
         self.board.cores[cores.QUERIES] += self.agent_s
+        if self.has_one_call:
+            steering.end_step(self.step, 0.0, lambda: [0.5, 0.25])
+            return
         steering.agree(0.5)
         if steering.looking and self.regridded:
             self.water.set_layout(np.zeros(PATCHES), self.lo, self.lo + 4)
@@ -101,6 +105,13 @@ def marsh(tmp_path, monkeypatch):
 @pytest.mark.parametrize("watched_until", [0.0, np.inf])
 def test_nearly_all_of_the_librarys_calls_are_charged(marsh, watched_until):
     marsh.board.floats[board.WATCHED_UNTIL] = watched_until
+    taken, charged, _ = marsh.measure()
+    assert 0.85 * taken < charged < 1.05 * taken
+
+
+def test_they_are_charged_in_an_end_step_that_has_nothing_to_do(marsh):
+    marsh.has_one_call, marsh.stage = True, id
+    marsh.steering._boundary.accounts._lane = "boundary"
     taken, charged, _ = marsh.measure()
     assert 0.85 * taken < charged < 1.05 * taken
 

@@ -292,6 +292,7 @@ class Steering:
         commands, all that it has acked apply here, and the step is kept for clients. That waits 8 s at most.
         A solver with no reduction leaves out `propose`, and must then pass `last` alike on all ranks.
         """
+        began = clock.now_s()
         if not (propose is None or callable(propose)):
             raise UsageError(
                 f"end_step takes a function that works out the value, not a {type(propose).__name__}, since commands "
@@ -306,10 +307,13 @@ class Steering:
         commands.holds_errors = True
         try:
             if proposal:
-                last = self._boundary.vote_first(self.step, proposal, bool(last))
+                last = self._boundary.vote_first(self.step, proposal, bool(last), began)
                 may_be_plain = self._MAY_END_PLAINLY and not (last or proposal.least is None or commands.failures.held)
+                value = proposal.value() if may_be_plain else None
                 if may_be_plain and (effects := self._boundary.end_plainly(self.step, self._time)) is not None:
-                    return proposal.value(), effects
+                    return value, effects
+            else:
+                self._sensor.add_quick(began)
             effects = self._apply(last)
             if proposal and proposal.least is None:
                 self._boundary.propose_again(proposal)
@@ -342,7 +346,9 @@ class Steering:
         Pass `last` on all ranks at the step with which the job ends. The log then takes no more commands, all that it
         has acked apply here, and `publish` keeps this step for clients. That waits 8 s at most for a gateway.
         """
+        began = clock.now_s()
         self._reach(step, time if time is None or type(time) is float else model_time(time), "apply", last)
+        self._sensor.add_quick(began)
         return self._apply(last)
 
     def publish(self, step: int, time: float) -> None:
@@ -394,7 +400,6 @@ class Steering:
 
     def _reach(self, step: int, time: float | None, call: str, last: bool = False) -> None:
         """Begin a boundary. The checking mode compares `call` and `last` between the ranks."""
-        began = clock.now_s()
         if type(step) is not int:
             step = _whole_step(step, call)
         if step <= self.step and not self._commands.is_ending:
@@ -407,7 +412,6 @@ class Steering:
         self._boundary.presenter.is_updated = False
         self._time = math.nan if time is None else time
         self.step = step
-        self._sensor.add_quick(began)
 
     def _apply(self, last: bool) -> frozenset[str]:
         time = self._commands.timeline.time

@@ -21,6 +21,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from math import inf, nan
+from typing import Any
 
 import numpy as np
 
@@ -165,25 +166,29 @@ class Boundary:
         self._sensor.add_quick(began)
         return is_due
 
-    def vote_first(self, step: int, proposal: Proposal, last: bool) -> bool:
+    def vote_first(self, step: int, proposal: Proposal, last: bool, began: float) -> bool:
         """The part of `end_step` that comes before `apply`. True if any rank has given `last`. Collective."""
-        situation = self._situation
+        situation, sensor = self._situation, self._sensor
         situation.is_chosen = True
         self._first_s = 0.0
         waiting = self._count_waiting() if self._voter.ballot.frontier > self._ledger.applied else 0
+        sensor.add_quick(began)
         forcing = self._force_early() if self._commanding and self._commands.is_forced else []
         votes, is_final = self._run_first() if waiting else ([], True)
         # The solver is not asked between a command and its handler or reaction. The meeting after those carries it.
         if not is_final:
-            words = [0.0] * (self._proposed_words or 0)
+            given = None
         elif votes or not situation.steps % _TIMED_STEPS:
-            words = self._ask_timed(proposal, bool(votes))
+            given = self._ask_timed(proposal, bool(votes))
         else:
-            words = proposal.words_of(proposal.function())
+            given = proposal.function()
+        began = clock.now_s()
+        words = proposal.words_of(given) if is_final else [0.0] * (self._proposed_words or 0)
         self._proposed_words = proposal.width = len(words)
         if is_final and self._ahead and len(votes) == waiting < COMMANDS_MAX and self._voter.take_in():
             votes += self._run_ahead(proposal, words)
         riders = [*words, *votes, *[STOPPED] * (waiting + self._ahead - len(votes)), *forcing, -min(self._asking_s)]
+        sensor.add_quick(began)
         is_last = self.agree(-float(last), step, riders) < 0
         self.looking.is_reopened = False
         proposal.least = riders[: proposal.width] if is_final else None
@@ -217,21 +222,20 @@ class Boundary:
         if commanded or settled:
             self.accounts.commands_step = step
             presenter.take_outside_time(COMMANDS if commanded else UPKEEP)
-        if commanded:
+        if is_showing := commanded or settled or due.answers or due.frame:
+            sensor.add_quick(sensor.left_at)
             sensor.begin()
+        if commanded:
             effects = commands.conclude_passed(self._first_s, self._effects_s)
             voter.note_applied()
             self._commanding, self._effects_s, self.accounts.is_commanded = False, 0.0, True
             self._may_fall_due = self._rhythm.regular or self._rhythm.copy_due or voter.ballot.frontier > due.last
             sensor.end(COMMANDS)
-        elif not (due.answers or due.frame or settled):
-            self._end_showing()
-            return effects
-        else:
-            sensor.begin()
-        presenter.begin()
-        presenter.show(step, time, commanded, settled)
+        if is_showing:
+            presenter.begin()
+            presenter.show(step, time, commanded, settled)
         self._end_showing()
+        sensor.add_quick(sensor.left_at)
         return effects
 
     def propose_again(self, proposal: Proposal) -> None:
@@ -478,14 +482,14 @@ class Boundary:
         with self._sensor.aside(UPKEEP):
             return anywhere(self._comm, self.looking.was_told_no)
 
-    def _ask_timed(self, proposal: Proposal, is_commanded: bool) -> list[float]:
+    def _ask_timed(self, proposal: Proposal, is_commanded: bool) -> Any:
         """Commands are charged for what they add to the time that the solver usually takes."""
         self._effects.begin(is_commanded, sampled=True)
         began_s = clock.held_s()
-        words = proposal.ask()
+        given = self._bindings.run_solver(proposal.function)
         self._asking_s = self._asking_s[1], clock.held_s() - began_s
         self._effects_s = self._sensor.add_effects(*self._effects.end())
-        return words
+        return given
 
     def _force_early(self) -> list[float]:
         self._begin_first()

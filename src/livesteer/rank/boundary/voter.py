@@ -393,4 +393,4 @@ class Voter(Votes):
             box.rewind()
             self._take_at = now + _TAKE_AGAIN_S
         self.follow_ledger()
-        self._sensor.end_in_quick(COMMANDS)
+        self._sensor.end(COMMANDS)

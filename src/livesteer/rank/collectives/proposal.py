@@ -42,12 +42,13 @@ class Proposal:
         if type(given) is float:
             self._is_single = True
             return [given, 1.0] if given == given else [0.0, 0.0]
-        numbers = np.asarray(given)
-        if numbers.dtype.kind not in "fiub" or numbers.ndim > 1:
-            raise UsageError(f"end_step's function must return a number or a list of numbers, not {brief(given)}")
-        self._is_single = not numbers.ndim
-        values = numbers.astype(np.float64).ravel().tolist()
-        return [it if it == it else 0.0 for it in values] + [float(it == it) for it in values]
+        self._is_single = False
+        if type(given) is not list or set(map(type, given)) != {float}:  # NumPy is slow with cold caches.
+            numbers = np.asarray(given)
+            if numbers.dtype.kind not in "fiub" or numbers.ndim > 1:
+                raise UsageError(f"end_step's function must return a number or a list of numbers, not {brief(given)}")
+            self._is_single, given = not numbers.ndim, numbers.astype(np.float64).ravel().tolist()
+        return [it if it == it else 0.0 for it in given] + [float(it == it) for it in given]
 
     def reduce(self, comm: Communicator) -> None:
         """In a reduction of its own. Collective."""
@@ -59,4 +60,4 @@ class Proposal:
         if self._is_single:
             return least[0] if least[1] else nan
         count = len(least) // 2
-        return np.where(least[count:], least[:count], nan)
+        return np.array(least[:count]) if all(least[count:]) else np.where(least[count:], least[:count], nan)
