@@ -46,9 +46,8 @@ if "bench.solver" in sys.orig_argv and (folder := os.environ.get("STEP_COSTS")):
                 file.writelines([" ".join(map(str, it)) + "\n" for it in rows])
             rows.clear()
             if calls:
-                print(
-                    *calls, sep="\n", file=sys.stderr if "TRACE" not in os.environ else open(os.environ["TRACE"], "a")
-                )  # noqa: SIM115
+                with open(os.environ["TRACE"], "a") as file:
+                    print(*calls, sep="\n", file=file)
                 calls.clear()
         return result
 
