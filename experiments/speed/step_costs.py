@@ -4,7 +4,8 @@
 
 The ranks share CORES, and the budget is doubled, so that all of the load is served. Each step's first proposal and its
 reductions are left out, and given apart: the solver has them anyway, and they show how quick the machine was.
-With SIDE=8 the ranks hold 1/64 of the mesh, as a core of Row does, and with 32 as one of Wide. Give them 4 1 for RANKS and CORES.
+With SIDE=8 the ranks hold 1/64 of the mesh, as a core of Row does, and with 32 as one of Wide.
+Give them 4 and 1 for RANKS and CORES.
 With TRACED_STEPS="100 120" and TRACE=FILE, one rank lists every call of those steps.
 """
 
