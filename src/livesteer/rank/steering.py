@@ -302,7 +302,7 @@ class Steering:
             raise UsageError("steering.looking can't tell what end_step will use; set the layouts in on_access")
         commands = self._commands
         self._reach(step, time if type(time) is float else model_time(time), "end_step")
-        proposal = Proposal(propose, self._publisher.bindings) if propose else None
+        proposal = Proposal(propose, self._publisher.bindings.run_solver) if propose else None
         commands.verdicts.proposal = proposal
         commands.holds_errors = True
         try:

@@ -15,26 +15,25 @@ import numpy as np
 
 from livesteer.model.errors import UsageError
 from livesteer.model.region import brief
-from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.collectives.comm import Communicator, least_of
 
 
 class Proposal:
     """For one boundary. `least` holds the reduced words, or None while no reduction has seen the present state."""
 
-    __slots__ = ("_bindings", "_is_single", "function", "is_stale", "least", "width")
+    __slots__ = ("_is_single", "_run_solver", "function", "is_stale", "least", "width")
 
-    def __init__(self, function: Callable[[], Any], bindings: Bindings) -> None:
+    def __init__(self, function: Callable[[], Any], run_solver: Callable[[Callable[[], Any]], Any]) -> None:
         self.least: Sequence[float] | None = None
         self.is_stale = True  # This rank's state has changed since the solver was last asked.
         self.width = 0  # The ballot has had so many of its words.
         self.function = function
-        self._bindings = bindings
+        self._run_solver = run_solver
         self._is_single = True
 
     def ask(self) -> list[float]:
         """This rank's words, from within a timed call."""
-        return self.words_of(self._bindings.run_solver(self.function))
+        return self.words_of(self._run_solver(self.function))
 
     def words_of(self, given: Any) -> list[float]:
         """For what the function has just returned."""
