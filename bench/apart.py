@@ -33,6 +33,7 @@ LARGE_PACKET_BYTES, QUEUE_BYTES = 60_000, 400_000  # of a capped link, as in a t
 @click.option("--stations", type=COUNT, default=1)
 @click.option("--link-mbit", type=COUNT, help="Cap what each machine receives, and drop what a short queue can't hold.")
 @click.option("--noisy", is_flag=True, help="Let a neighbour halve and stall each core. It needs root.")
+@click.option("--slow-node", type=click.FloatRange(1, 10), help="Make the first node this much slower. It needs root.")
 @click.option("--budget", type=float, default=0.05, help="Raise it to time all of a load.")
 @click.option("--out", type=FOLDER, help="Keep each machine's logs, and the results, in this folder.")
 @click.option("--inside", is_flag=True, hidden=True)
@@ -44,6 +45,7 @@ def apart(
     stations: int,
     link_mbit: int | None,
     noisy: bool,
+    slow_node: float | None,
     budget: float,
     out: Path | None,
     inside: bool,
@@ -56,20 +58,24 @@ def apart(
     --work 2.5 --run ordinary=turns/60 --run lockstep=turns/60 --pad-ms 28
 
     --work 6 --collective-ms 20 --noisy --run ordinary=turns/180
+
+    --nodes 6 --node-cores 1 --slow-node 2.5 --work 2 --collective-ms 20 --run ordinary=turns/180
     """
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < (needed := nodes * node_cores + OTHER_CORES_MIN):
         raise click.UsageError(f"this needs {needed} cores, and has {len(cores)}")
+    if noisy and slow_node:
+        raise click.UsageError("give --noisy or --slow-node, not both")
     if not inside:
         warm_up()
         again = ["unshare", "--map-root-user", "--net", sys.executable, "-m", "bench", *sys.argv[1:], "--inside"]
         with ExitStack() as stack:
-            if noisy:
+            if noisy or slow_node:
                 print(f"The neighbours' seed is {(seed := fresh_seed())}", flush=True)
                 try:
-                    stack.enter_context(competing(cores, seed))
+                    stack.enter_context(competing(cores if noisy else cores[:node_cores], seed, slow_node or 2.0))
                 except PermissionError:
-                    raise click.UsageError("--noisy sets a real-time priority, so run it as root") from None
+                    raise click.UsageError("a neighbour needs a real-time priority, so run this as root") from None
             sys.exit(subprocess.call(again))
     others = cores[nodes * node_cores :]
     places = [cores[node * node_cores :][:node_cores] for node in range(nodes)] + [others] * (gateways + stations + 1)

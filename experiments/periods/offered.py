@@ -55,7 +55,7 @@ def show(rhythm, reading, controller, first=[]) -> None:  # noqa: B006
     if rhythm is first[0] and spent.quick:
         parts_s = spent.fixed, spent.commands, spent.copies, spent.answers, spent.agents, 10 * reading.admitted_s
         shares = [it / reading.elapsed_s for it in parts_s]
-        figures = reading.elapsed_s, *shares, 10 * controller.allowance.rate, controller.savings / 10
+        figures = reading.elapsed_s, *shares, 10 * controller.allowance.rate, controller.queries.account.owed_s
         print(*[f"{1e3 * it:5.0f}" for it in figures], rhythm.answer_steps, int(reading.signals.short))
 
 

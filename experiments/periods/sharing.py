@@ -67,7 +67,7 @@ def replay(trace: str, saving: float) -> str:
         rhythm.settle(reading, controller)
         strides[rhythm.answer_steps] += 1
         total.append((sum(reading.spent), reading.elapsed_s))
-        least = min(least, controller.savings)
+        least = min(least, controller.queries.account.balance_s)
     spent_s, elapsed_s = map(sum, zip(*total[115:170], strict=True))
     added = 100 * spent_s / (elapsed_s - spent_s)
     return f"fixed part {saving}: strides {sorted(strides.items())}  gather {added:.2f}%  least savings {least:.2f}"

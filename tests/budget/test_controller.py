@@ -9,7 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from livesteer.budget import controller
-from livesteer.budget.controller import RESTING_RATE, Controller
+from livesteer.budget.controller import Controller
+from livesteer.budget.queries import RESTING_RATE, follow
 from livesteer.budget.reading import Reading, Signals, Spent
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S, Rhythm
 from tests.support import unmet
@@ -34,7 +35,7 @@ class Run:
         own_s = steps * self.step_s
         kinds = {name: more.pop(name) for name in Spent._fields if name in more}
         spent = Spent(**{"upkeep": self.upkeep * own_s, "answers": self.weight * work * own_s} | kinds)
-        signals = signals._replace(short=demand > self.heard.rate)
+        signals = signals._replace(short=demand > self.heard.rate, flooded=demand > 1.25 * self.heard.rate)
         reading = Reading(own_s + sum(spent), steps, steps, spent, signals, **more)
         self.heard = self.controller.allowance
         self.controller.settle(reading, self.budget)
@@ -85,9 +86,9 @@ def check_cut(weight: float, times: float, periods: int) -> None:
 
 
 @seeded
-@given(st.floats(0.3, 8), st.floats(1.15, 3))
+@given(st.floats(0.3, 8), st.floats(1.21, 3))
 def test_a_cut_stops_near_the_rate_that_fits_while_gateways_savings_still_hide_it(weight, times):
-    beyond_s = (times * 0.04 - controller.TARGET * BUDGET) * PERIOD_S
+    beyond_s = (times * 0.04 - controller.CEILING * BUDGET) * PERIOD_S
     check_cut(weight, times, max(10, math.ceil(BUDGET / beyond_s)))  # until it is a second of the budget ahead
 
 
@@ -116,7 +117,7 @@ def test_a_short_swell_may_use_the_margin_and_a_lasting_one_may_not():
     run.run(40, 0.03)
     assert {served for _, served in run.run(8, 0.045)} == {1.0}
     assert run.controller.allowance.rate >= RESTING_RATE * BUDGET
-    assert run.run(120, 0.045)[-1][0] < controller.TARGET * BUDGET * 1.02
+    assert sum([added for added, _ in run.run(200, 0.045)[100:]]) / 100 < controller.CEILING * BUDGET * 1.02
 
 
 @seeded
@@ -130,9 +131,9 @@ def test_a_calm_after_cheap_overload_leaves_the_rate_at_rest(weight, calm):
 
 def test_the_rate_rises_by_at_most_double_in_a_period_and_falls_in_proportion():
     resting = RESTING_RATE * BUDGET
-    assert controller.follow(resting, resting, 0.0, 100.0, short=True) == 2 * resting
-    assert controller.follow(resting, resting, 3.0, PERIOD_S, short=True) == resting / 2
-    assert controller.follow(resting, resting, 1.0, PERIOD_S, short=True) == resting
+    assert follow(resting, resting, 0.0, 100.0, short=True) == 2 * resting
+    assert follow(resting, resting, 3.0, PERIOD_S, short=True) == resting / 2
+    assert follow(resting, resting, 1.0, PERIOD_S, short=True) == resting
 
 
 @seeded
@@ -219,6 +220,7 @@ readings = st.builds(
     st.builds(Signals._make, st.lists(st.booleans(), min_size=len(Signals._fields), max_size=len(Signals._fields))),
     *[st.floats(0, 100)] * 6,
     admitted_s=st.floats(0, 100),
+    marginal=st.floats(0, 1),
 )
 
 
@@ -358,12 +360,3 @@ def test_a_backlog_keeps_to_the_budget_and_waits_for_no_older_debt(batch_s, stal
             waits_s, waited_s = [*waits_s, waited_s], 0.0
         run.period(0.0, commands=batch_s * is_due)
     assert batch_s / min(waits_s[10:]) < BUDGET and max(waits_s) < batch_s / (2 / 3 * BUDGET) + PERIOD_S
-
-
-def test_a_loads_partial_first_period_does_not_put_off_shared_boundaries():
-    run = Run()
-    run.run(10, 0.0)
-    run.period(0.01)
-    while run.controller.savings > 0:
-        run.period(0.05)
-    assert run.rhythm.answer_steps == 2

@@ -49,6 +49,7 @@ def measure(monkeypatch, ranks: list[Rank], in_step: bool = True) -> Spent:
     for name in vars(running):
         monkeypatch.setattr(clock, name, lambda name=name: getattr(running, name))
     monkeypatch.setattr(clock, "held_s", lambda: running.now_s - running.queued_s)
+    monkeypatch.setattr(clock, "unused_s", lambda _: (np.nan, np.nan))
     tables, sensors = {rank.node: memoryview(bytearray(cores.BYTES)).cast("d") for rank in ranks}, []
     for number, running in enumerate(own):  # noqa: B007
         sensors.append(Sensor(number))
@@ -77,7 +78,9 @@ def measure(monkeypatch, ranks: list[Rank], in_step: bool = True) -> Spent:
         votes = []
         for running, sensor in zip(own, sensors, strict=True):  # noqa: B007
             votes.append(sensor.cast_period(Signals(), sharers))
-        readings = {sensor.count_period(np.min(votes, axis=0).tolist(), in_step) for sensor in sensors}
+        readings = set()
+        for running, sensor in zip(own, sensors, strict=True):  # noqa: B007
+            readings.add(sensor.count_period(np.min(votes, axis=0).tolist(), in_step))
     (reading,) = readings
     return Spent._make([it / 10 / MS for it in reading.spent])
 

@@ -20,6 +20,7 @@ from livesteer.agent.cores import Cores
 from livesteer.agent.slow_views import Worker
 from livesteer.budget.sensor import Sensor
 from livesteer.rank.boundary import lane
+from livesteer.rank.boundary.presenter import Presenter
 from livesteer.rank.boundary.voter import Voter
 from livesteer.views import batch
 from tests.simulator.loop import Process, Scheduler
@@ -28,6 +29,8 @@ from tests.simulator.toy import Toy
 from tests.simulator.world import Shape, World
 
 SLICE_S = 0.003
+# After each so much work, a slow core goes to its neighbour for a moment, and stalls for long.
+NEIGHBOURS_TURN_S, STALL_EVERY_S, STALL_S = 0.002, 0.125, 0.02
 
 
 @dataclass(frozen=True)
@@ -36,6 +39,7 @@ class Costs:
 
     step_s: float = 0.025
     imbalance: float = 0.0  # The ranks of each further node have this much less of the step to compute.
+    slow_node: float = 1.0  # A neighbour makes all work on the first node take so many times as long, and stalls it.
     reduces: bool = True  # False for a solver that never calls `agree`.
     sway: float = 0.0  # Each node's steps are longer by this part for five, and then shorter for five, at other times.
     jitter: float = 0.0  # Each rank's step is longer by a random part, of this much on average.
@@ -55,6 +59,10 @@ class Costs:
     regrid_s: float = 0.004
     monitors_s: float = 0.0  # at each step at which tracks or records are served
 
+    def slowness(self, node: int) -> float:
+        """With the stalls."""
+        return self.slow_node + STALL_S / STALL_EVERY_S if node == 0 and self.slow_node > 1 else 1.0
+
     def work_s(self, rank: int, node: int, step: int) -> float:
         sway = self.sway * (-1) ** ((step + 3 * node) // 5)
         noise = self.jitter * _drawn(rank, step) + self.moods * _drawn(-1 - rank, (step + 7 * rank) // 20)
@@ -71,8 +79,10 @@ def _drawn(*key: int) -> float:
 
 
 class Core:
-    def __init__(self, scheduler: Scheduler) -> None:
+    def __init__(self, scheduler: Scheduler, slowness: float = 1.0) -> None:
         self._scheduler = scheduler
+        self._slowness = slowness
+        self._worked_s = self._taken_s = 0.0  # the CPU time that it has given, and how long that took
         self._holder: Pinned | None = None
         self._ready: deque[tuple[Pinned, Callable[[], None]]] = deque()
         self._slice_left_s = 0.0
@@ -102,7 +112,9 @@ class Core:
                 self.leave()
                 self.take(process)
             part_s = min(seconds, self._slice_left_s)
-            process.pass_time(part_s)
+            took_s = self._work(part_s)
+            process.pass_time(took_s)
+            process.queued_s += took_s - part_s
             process.computed_s += part_s
             self._slice_left_s -= part_s
             seconds -= part_s
@@ -112,10 +124,23 @@ class Core:
                 process.queued_s += lost_s
 
     def interrupt(self, seconds: float) -> None:
+        seconds = self._work(seconds)
         if self._holder:
             self._interrupted_s += seconds
         else:
             self._idle_from = max(self._idle_from, self._scheduler.now) + seconds
+
+    def idle_s(self) -> float:
+        """The neighbour takes its part of the other time too."""
+        return (self._scheduler.now - self._taken_s) / self._slowness
+
+    def _work(self, seconds: float) -> float:
+        """Returns how long that takes."""
+        before_s, self._worked_s = self._worked_s, self._worked_s + seconds
+        slices, stalls = [self._worked_s // it - before_s // it for it in (NEIGHBOURS_TURN_S, STALL_EVERY_S)]
+        took_s = seconds + slices * (self._slowness - 1) * NEIGHBOURS_TURN_S + stalls * STALL_S * (self._slowness > 1)
+        self._taken_s += took_s
+        return took_s
 
 
 class Pinned(Process):
@@ -260,7 +285,7 @@ class CoreWorld(World):
             ended = [
                 max(ended[max(node - reach, 0) : node + reach + 1])
                 + costs.reduces * self.shape.collective_s
-                + sum([costs.work_s(rank, node, step) for rank in range(node, ranks, nodes)])
+                + costs.slowness(node) * sum([costs.work_s(rank, node, step) for rank in range(node, ranks, nodes)])
                 for node in range(nodes)
             ]
         return came_at[last] - came_at[first]
@@ -268,7 +293,8 @@ class CoreWorld(World):
     def new_process(self, name: str, host: str) -> Process:
         process = self.processes[name] = Pinned(self.scheduler, self.network, name, host)
         place = host if self.shape.shared_cores or name.startswith("rank") else name
-        process.core = self._cores.setdefault(place, Core(self.scheduler))
+        slowness = self.costs.slow_node if place == self.cluster.nodes[0] else 1.0
+        process.core = self._cores.setdefault(place, Core(self.scheduler, slowness))
         self._all.append(process)
         return process
 
@@ -281,6 +307,7 @@ class CoreWorld(World):
             "queued_s": lambda: self._running().queued_s,
             "held_s": lambda: self.now - self._running().queued_s,
             "core": lambda: 0,
+            "unused_s": lambda _: (self._running().core.idle_s(), 0.0),
         }
         return [
             patch.multiple("livesteer.budget.clock", **clocks),
@@ -302,7 +329,7 @@ class CoreWorld(World):
             hot = self.cluster.nodes[int(_drawn(mark[0]) * 127.5) % self.shape.nodes]
             each_s = costs.query_s * (not costs.hot_spot or self._running().host == hot)
             stall_s, self.stall_s = self.stall_s, 0.0
-            self._running().compute(self.slowness * costs.answering_s + stall_s)
+            self._running().compute(stall_s)
             for batches in asked:
                 work_on(batches[3] if batches[3:] else board.questions(*batches)[2], each_s)
                 in_ranks(board, outbox, [batches], mark, *args)
@@ -330,6 +357,7 @@ class CoreWorld(World):
             patch.object(Worker, "run", in_thread),
             *[patch("livesteer.agent.fast_path.FastPath.stage_like", lambda *_: None)] * (not costs.fast_path),
             watch(Agent, "_receive", before=lambda *_: self._running().compute(self.slowness * costs.wake_s)),
+            watch(Presenter, "_answer", before=lambda *_: self._running().compute(self.slowness * costs.answering_s)),
             watch(Voter, "count", after=lambda *_: self._running().compute(costs.upkeep_s)),
             watch(Sensor, "end_monitors", before=lambda *_: self._running().compute(costs.monitors_s)),
         ]

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import importlib
 import logging
+import math
 import os
 import sys
 import time
@@ -166,6 +167,7 @@ def installed(world: World) -> Iterator[None]:
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
         patch("os.sched_setaffinity", lambda pid, cores: here.__setitem__(0, min(cores))),
         patch.multiple("livesteer.budget.clock", core=lambda: here[0], queued_s=lambda: None),
+        patch("livesteer.budget.clock.unused_s", lambda _: (math.nan, math.nan)),
         patch("livesteer.budget.clock.held_s", clocks.perf_counter),
         patch("livesteer.budget.clock.shares_python", bool),
         patch.object(Cores, "_busy_threads", lambda *_: [frozenset(range(8))]),

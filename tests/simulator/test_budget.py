@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from livesteer.agent.fast_path import FastPath
-from livesteer.budget.controller import Controller
+from livesteer.budget.queries import QueryPace
 from livesteer.budget.scheduler import Scheduler
 from livesteer.gateway.caller import Caller
 from tests.simulator.cores import DESK, CoreWorld, Costs
@@ -167,7 +167,7 @@ def _as_one(caller, user, *args, init=Caller.__init__):
 
 
 BROKEN = {
-    "the rate never falls": (Controller, "_ranks_rate", lambda *_: 1.0, "ten times capacity", "budget"),
+    "the rate never falls": (QueryPace, "settle", lambda *_: None, "ten times capacity", "budget"),
     "nothing is charged": (Scheduler, "_charge", lambda *_: None, "a storm of commands", "budget"),
     "users are not told apart": (Caller, "__init__", _as_one, "a process pool", "fairness"),
     "expensive work is never held back": (Scheduler, "expensive_wait_s", lambda *_: 0.0, "expensive views", "budget"),

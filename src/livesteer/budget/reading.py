@@ -74,6 +74,7 @@ class Reading(NamedTuple):
     drift: float = 0.0
     drift_s_max: float = 0.0
     admitted_s: float = 0.0  # the work that the busiest gateway has sent for the ranks to answer, in the rate's unit
+    marginal: float = 1.0  # the part of quick queries' cost that grows with their number
     actions_s: float = 0.0  # the part of the commands' time that scheduled actions took, which no gateway can pace
     in_step: bool = True  # whether the ballots rode in the solver's own reductions
     drift_lost: float = 0.0  # With no `agree`: the share of its time that the run has lately lost to ballots.

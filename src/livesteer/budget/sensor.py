@@ -9,9 +9,7 @@ That part is the CPU time that steering has used on the core, but over a period 
 than the kernel's count of how long the rank has waited for the core. So neither another rank's solver nor unrelated
 load is counted, and nor is an agent that works while the solver sleeps.
 
-Where neighbours take part of a core, a second of CPU time costs the step more than a second, for steering as for the
-solver. So CPU time is scaled by the core's *slowness*, which is measured over all the job's work on that core. A stall
-then costs steering its share, and no more if it happens to fall inside a call.
+CPU time is scaled by the core's *slowness*, which slowness.py finds.
 
 Ranks leave the solver's reduction together, so a meeting that follows it loses what the first to come has waited. Only
 the solver's own work before that meeting comes off.
@@ -39,7 +37,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from itertools import accumulate
-from operator import methodcaller, sub
+from operator import methodcaller
 from typing import Any
 
 from msgspec import Struct
@@ -49,8 +47,9 @@ from livesteer._native import Sums
 from livesteer.budget import clock, cores
 from livesteer.budget.call_clock import CallClock
 from livesteer.budget.controller import RECENT_S
-from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS, SOLVERS
+from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
 from livesteer.budget.reading import Reading, Signals, Spent
+from livesteer.budget.slowness import Slowness
 
 # The kinds of a rank's own work, as they are placed in `Spent`.
 UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, ORDERS = _OWN_KINDS = range(6)
@@ -68,7 +67,6 @@ _FREE_STEPS = 3  # A rank that has got so far ahead is not being held by its nei
 _USED_S_MAX, _USED_STEPS_MAX, _USED_PART_MAX = 0.2, 2, 0.1
 _DRIFT_OVER_S, _DRIFT_OVER_PERIODS = 20.0, 8  # Ballots lose time in bursts, so they are charged its mean over so long.
 _SHARED_MEETINGS = 2  # A batch needs so many whatever its length. Any more are its handlers' own, and are billed.
-_SLOWNESS_MAX = 4.0  # A core that is away for longer has been stopped.
 _SHARED_CLOCKS = {name: partial(methodcaller(name), clock) for name in ("now_s", "core")}  # looked up at each reading
 
 
@@ -87,13 +85,13 @@ class Sensor(Sums):
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 18 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 19 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
         *("_drift_lost", "_effects_s", "_fetched_s", "_paces_s", "_longest_s", "_was_commanded"),
-        *("_met", "_met_after", "_core_s", "_core_seen"),
-        *("_cast_steps", "calls", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
+        *("_met", "_met_after", "_slowness"),
+        *("_cast_steps", "asked_s", "calls", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
@@ -130,8 +128,7 @@ class Sensor(Sums):
         self._queued_s = 0.0  # the kernel's count, as it began
         self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
         self.slowness = 1.0
-        self._core_seen: list[float] = []  # the clocks by which that is found, as the period began
-        self._core_s = (0.0, 0.0)  # the job's CPU time on its core, and what neighbours have added to that, both fading
+        self._slowness = Slowness()
         self._met = _Meetings()  # in this period
         self._met_after = -math.inf  # the `left_at` of the last ballot that one has followed
         self._spent_s: Any = memoryview(bytearray(8 * len(_OWN_KINDS))).cast("d")
@@ -147,6 +144,7 @@ class Sensor(Sums):
         self.frame_s = 0.0
         self.copy_s = 0.0
         self.fetch_s = self._fetched_s = 0.0
+        self.asked_s = 0.0  # of its answers' time in this period has gone to the questions themselves
         self.steps = 0
         self._cast_steps = 0  # `steps` when this rank last voted on a period, which may be a ballot's span before 0
         self._step_s = self._step_slack_s = 0.0  # this rank's means, in the last period
@@ -181,11 +179,6 @@ class Sensor(Sums):
             self._began_s += began_s - from_s
             self._began_cpu_s += began_cpu_s - from_cpu_s
             self._aside_until = clock.now_s()
-
-    def end_in_quick(self, kind: int) -> None:
-        """As `end`, for work that a quick call is to leave out. With cold caches, `aside` is far costlier."""
-        self.end(kind)
-        self._aside_until = clock.now_s()
 
     def end_monitors(self) -> None:
         """As `end`. Longer ballots would not shorten these waits, so they are not taken for drift."""
@@ -257,7 +250,8 @@ class Sensor(Sums):
         """Votes, to be combined by minimum. `sharers` is how many ranks take turns on a core."""
         self._spent_s[UPKEEP] += self._upkeep_s
         ballot_s = self._spent_s[UPKEEP] / (self._ballots + 1)
-        self._follow_slowness(sharers)
+        self._slowness.cast(self.table, self._core, sharers)
+        marginal, self.asked_s = min(self.asked_s / (self._spent_s[ANSWERS] or math.inf), 1.0), 0.0
         spent_s, commanded_s = self._take_kinds(sharers), self._commanded_s
         self._excuse_a_stop()
         sharers *= self.slowness
@@ -266,7 +260,7 @@ class Sensor(Sums):
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s, commanded_s]
         most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, self._commanded_s]
-        most += [self._slack_s, *astuple(self._met), *spent_s, *signals]
+        most += [self._slack_s, marginal * spent_s[ANSWERS], *astuple(self._met), *spent_s, *signals]
         self._met = _Meetings()
         if self.steps:
             self._step_s = (self._period_s - self._drift_s) / self.steps
@@ -279,10 +273,11 @@ class Sensor(Sums):
 
         They then show its ranks' slack, unless they were `skipping` steps.
         """
+        self.slowness = self._slowness.count(self.table, self._core)
         by_drift_s, with_timing_s, with_monitors_s, lost_s, usable_s, drift, ballot_s, commanded_s = votes[:8]
         self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
-        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[8:]]
+        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, marginal_s, *most = [-it for it in votes[8:]]
         met, most = _Meetings(*most[:4]), most[4:]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         added_s = self._delay_s if in_step and not skipping else self.most_s
@@ -313,6 +308,8 @@ class Sensor(Sums):
         spent = Spent._make(spent_s)._replace(meetings=met_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
         reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
+        if kinds_s[ANSWERS] and not kinds_s[FRAMES]:  # Agents' work on the ranks' answers is taken to divide alike.
+            reading = reading._replace(marginal=marginal_s / kinds_s[ANSWERS])
         if not in_step:
             reading = reading._replace(in_step=False, drift_lost=self._drift_lost)
         self._cast_steps -= self.steps
@@ -358,23 +355,6 @@ class Sensor(Sums):
     def _look(self) -> tuple[float, ...]:
         row = cores.row_of(self._core)
         return self.table[row + RANKS], self.table[row + AGENT], self.table[ELSEWHERE]
-
-    def _follow_slowness(self, sharers: float) -> None:
-        """Of the time for which this rank has wanted its core, neighbours have had what the job has not."""
-        now_s, cpu_s, row = clock.now_s(), clock.cpu_s(), cores.row_of(self._core)
-        before = self._core_seen
-        self.table[row + SOLVERS] += max(cpu_s - before[0], 0.0) if before else 0.0
-        self._core_seen = [cpu_s, now_s, now_s - clock.held_s(), self.table[row + SOLVERS]]
-        own_s, passed_s, kept_off_s, solvers_s = map(sub, self._core_seen, before or self._core_seen)
-        if own_s > 0 and passed_s > 0:
-            # The table's total is another core's if the rank has moved.
-            job_s = max(solvers_s * (solvers_s < 2 * passed_s), sharers * own_s) + self._agent_s
-            wanted_s = own_s + kept_off_s
-            # A rank that mostly sleeps waits for its core as it wakes, and for no longer if it then has more to do.
-            lost_s = min(wanted_s - job_s, (_SLOWNESS_MAX - 1) * job_s) * min(2 * wanted_s / passed_s, 1.0)
-            kept = 2 * RECENT_S / (2 * RECENT_S + passed_s)
-            self._core_s = kept * self._core_s[0] + job_s, kept * self._core_s[1] + lost_s
-            self.slowness = 1 + max(self._core_s[1], 0.0) / self._core_s[0]
 
     def _take_kinds(self, sharers: float) -> list[float]:
         """What has been taken from this rank in the period. Other ranks' calls are taken to be like its own."""

@@ -1,0 +1,41 @@
+# One account for queries, with a policy for each part of their cost
+
+## The problem
+
+Real machines showed that holding queries back saved next to nothing. At full size, 243 queries a second gave a status of 6.2, and 787 gave 6.6. Yet 39% of the standard load was refused, and acks took over a second.
+On 64 machines, queries waited 2.7 s for later boundaries while the status was 4.5. The controller saw only the total cost of queries. Most of that is the same for few as for many, so each cut made the rest seem costlier, and brought the next cut.
+
+Nothing on one machine showed this, so two rehearsals came first. `bench apart --slow-node 2.5` has one slow node with stalls among six, and `tests/simulator/test_slow_node.py` is its twin on virtual time.
+
+## The rule
+
+The ranks time the questions themselves, apart from the rest of a boundary. That splits the cost into a fixed part and a marginal part, and one account then chooses between two policies.
+
+| Policy | When | What it saves |
+|---|---|---|
+| Wait: twice as many steps share a boundary | The debt has passed half of the credit, and the fixed part is worth it | Half of the fixed part |
+| Stop: gateways get the rate that fits | The account is overdrawn | The marginal part, of which a fifth of the budget is never cut |
+
+Debt begins at 96% of the budget, where it began at 90%, and only a flood is held to 90%. A load that is no greater than before has twice the credit, and is not cut to repay anything.
+Commands come first for two thirds of what upkeep leaves, where they had one third. At most two steps share a boundary if four would take 0.8 s, since the last of such a burst's replies came stale.
+
+## What was tried
+
+All trials are in the simulator, on the seeds of its tests. The slow node's spell makes answers six times slower for 3 s, and the figure is the share served from 3 s after it.
+
+| Design | Result |
+|---|---|
+| The rate is the share over the mean cost of a query, and a debt is repaid with up to half of that share | After the spell, 32 and 40% were served on two seeds of three. The rate had fallen to a fifth, which saved 0.6 points |
+| The same, repaying with a fifth | A flood's first 20 s added 5.15 to 5.27% |
+| The same, and no cut while the cost is under its share | 82 and 86% |
+| Fixed and marginal parts, measured | 90 to 96%, since the means remembered the spell |
+| **The same, and a steady load has twice the credit** | 100% on all three |
+
+Two other ways to find the marginal cost were weighed and not built. A regression of cost on load has an error of about 0.4 in the elasticity, by our estimate from 25 periods. A cut that has to prove itself refuses queries to find out.
+
+## The status read low on a slow node
+
+In the rehearsal the load added 9.8 ± 2.8%, and the status said 7.4. The slow core needed 2.8 s for a second of CPU time, and its ranks found 2.18.
+A rank knew only how long it had wanted its core, but with four on a core, three are done before the last. The kernel's counts of idle and stolen time now fill that gap, and the ranks found 2.75. Quiet cores read 1.01 to 1.03.
+
+Tunnels and interrupts on the ranks' cores count as slowness too. So the network's work is charged in proportion to steering's CPU time, which is an estimate.

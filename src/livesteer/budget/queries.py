@@ -1,0 +1,108 @@
+"""Holds quick queries to their share of the budget. It is pure, and every rank holds an equal copy.
+
+Their cost has a *fixed* part, which a boundary pays for one query as for a hundred, and a *marginal* part. As their
+account runs into debt, each part gets the one policy that saves it:
+
+- Queries *wait*: twice as many steps share a boundary, which halves the fixed part. One user's flood must not do that
+  to modest users.
+- Once the account is overdrawn, the excess is *stopped*: gateways get the rate whose marginal cost fits, and refuse
+  what that can't pay for. A load whose marginal cost is small is never refused, since that would save next to nothing.
+
+A debt is repaid from what queries leave of their share, and only a flood is cut deeply for it.
+journal/one-account.md has the measurements.
+"""
+
+from __future__ import annotations
+
+from livesteer.budget.account import Account
+from livesteer.budget.reading import Reading
+
+RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
+RANGE = 200.0  # A rate stays within this factor of its resting value.
+RESPONSE_S = 1.0  # A rate corrects its error in about this long.
+FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
+_CREDIT_S, _CREDIT_STEPS = 1.0, 16  # Queries may run ahead by the budget of so many seconds, or of so many steps.
+# A load that is under so many times what has fitted is steady, and has so many times that credit. Its debt comes of a
+# host's slow spell, which no refusal would shorten.
+_STEADY, _STEADY_CREDIT = 1.6, 2.0
+# A rate that holds queries back brings their debt to this part of the credit, in about so long.
+# Meanwhile it is between these parts of the rate that fits.
+_USUAL_DEBT, _REPAYING_S = 0.3, 2.5
+_IF_STEADY, _IN_FLOOD, _OTHERWISE = (0.97, 1.25), (0.5, 1.0), (0.85, 1.25)
+_WORTH_SHARING = 0.05  # A smaller fixed part of their share is not worth a wait.
+# So many steps share a boundary only if they take less than so long together, and more only within the last.
+# Each doubling saves half as much as the one before, and doubles the burst of replies, whose last may come stale.
+_APART_S_MAX, _BRIEF_S = {2: 2.0, 4: 0.8}, 0.25
+
+
+def follow(rate: float, resting: float, load: float, elapsed_s: float, short: bool) -> float:
+    """The next value of a rate whose work has taken `load` times its aim for `elapsed_s`."""
+    gain = min(elapsed_s / RESPONSE_S, 0.5)
+    moved = rate / min(1 + gain * (load - 1), FALL_MAX)
+    if not short and load > 1:  # the rate is holding nobody back yet, so it has far to fall
+        moved = min(moved, rate / min(load * load, 2.0))
+    elif not short:
+        moved = min(moved, max(resting, rate * (1 - gain / 4)))
+    return min(max(moved, resting / RANGE), resting * RANGE)
+
+
+class QueryPace:
+    """`rate` is in the unit of an answer's `cost_s`, and one second of that can cost the step nothing, or ten."""
+
+    def __init__(self, budget: float) -> None:
+        self.account = Account()
+        self.rate = RESTING_RATE * budget
+        self.steps = 1  # So many share a boundary.
+        self._shared_at_s = 0.0  # The least that has been owed since that last grew.
+        # Means over the last few seconds, for each second: what the ranks were sent, and the two parts of its cost.
+        self._admitted = self._marginal = self._fixed = self._recent_s = 0.0
+        self._fitted = 0.0  # `_admitted`, when nothing was last owed
+
+    def settle(self, reading: Reading, spent_s: float, aim: float, floor: float, budget: float, step_s: float) -> None:
+        """End a period in which queries took `spent_s`, hiccups apart.
+
+        `aim` is their share of the solver's time, and their marginal cost may always take the share `floor`.
+        """
+        account, short = self.account, reading.signals.short
+        # A regrid makes its period longer, and must not make the queries in it seem a greater share.
+        own_s = max(reading.elapsed_s - reading.spent.quick, reading.elapsed_s / RANGE) or 1.0
+        credit_s, owed_before_s = budget * max(_CREDIT_S, _CREDIT_STEPS * step_s), account.owed_s
+        over_s = max(_REPAYING_S, credit_s / budget, 4 * own_s)
+        self._recent_s = self._recent_s * over_s / (over_s + 2 * own_s) * (self._admitted > 0) + own_s
+        self._admitted += (reading.admitted_s - self._admitted * own_s) / self._recent_s
+        self._marginal += (spent_s * reading.marginal - self._marginal * own_s) / self._recent_s
+        self._fixed += (spent_s * (1 - reading.marginal) - self._fixed * own_s) / self._recent_s
+        load, is_steady = spent_s / own_s / aim, 0 < self._admitted < _STEADY * self._fitted
+        account.settle(spent_s - aim * own_s, credit_s * (_STEADY_CREDIT if is_steady else 1.0), aim * over_s)
+        self._fitted = self._fitted if account.owed_s or reading.spent.quick > aim * own_s else self._admitted
+        self._share_boundaries(reading, owed_before_s, credit_s / 4, aim, max(step_s, own_s / (reading.steps or 1)))
+
+        is_limited = short or (account.overdrawn_s > 0 and load > 1)
+        least, most = _IF_STEADY if is_steady else _IN_FLOOD if reading.signals.flooded else _OTHERWISE
+        part = min(max(1 + (_USUAL_DEBT * credit_s - account.owed_s) / over_s / aim, least), most)
+        resting = RESTING_RATE * budget
+        rate = follow(self.rate, resting, load / part if is_limited else min(load, 1.0), own_s, short)
+        if self._admitted > 0 and (reading.admitted_s or reading.spent.answers):
+            # The ranks see what gateways admit, whose savings would hide a cut from `follow` for a second or two.
+            marginal = max(min(self._marginal, 2 * spent_s / own_s), aim / RANGE)  # A slow spell may be over.
+            fitting = self._admitted * max(max(part * (aim - self._fixed), floor) / marginal, 1 / FALL_MAX)
+            rate = fitting if is_limited and account.owed_s else max(fitting, rate, resting * (account.balance_s > 0))
+        self.rate = min(max(rate, resting / RANGE), 2 * self.rate, resting * RANGE)
+
+    def _share_boundaries(
+        self, reading: Reading, owed_before_s: float, band_s: float, aim: float, step_s: float
+    ) -> None:
+        """The steps double whenever the debt has risen by `band_s`, and halve once that would fit."""
+        owed_s, steps = self.account.owed_s, self.steps
+        # A first sudden rise may be a flood's, and gateways have yet to say whose.
+        has_risen = min(owed_s, owed_before_s + band_s / 2) > max(self._shared_at_s, band_s) + band_s
+        is_held = (reading.signals.short or owed_s > 4 * band_s) and owed_before_s > band_s
+        if reading.signals.hogged:
+            steps = 1
+        elif (has_risen or is_held) and self._fixed > _WORTH_SHARING * aim:
+            steps *= 1 + (2 * steps * step_s < _APART_S_MAX.get(2 * steps, _BRIEF_S))
+        elif (owed_s < band_s and self._marginal + 2 * self._fixed < aim) or steps * step_s > _APART_S_MAX[2]:
+            steps = max(steps // 2, 1)
+        self._shared_at_s = owed_s if steps > self.steps else min(self._shared_at_s, owed_s)
+        self._fixed *= self.steps / steps
+        self.steps = steps
