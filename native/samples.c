@@ -12,6 +12,7 @@
 #define LINE_BYTES 64
 #define ITEMS_USUAL 512 /* for which there is room on the stack */
 #define SAMPLES_A_BREATH 2048
+#define SORTED_POINTS_MIN 64
 #define RUNS_AHEAD 16
 #define ANNOUNCED_BYTES_MAX 1024 /* of one run; the CPU foresees the rest of a longer one */
 #define SIFTED_SLOTS_MIN (1 << 18)
@@ -484,11 +485,66 @@ static int follow(Sampling *sampling, const Segment *segment) {
     return 0;
 }
 
+/* A segment with one sample, and that sample's finest cell. */
+typedef struct {
+    int64_t cell[3];
+    const Segment *segment;
+} Point;
+
+static int by_x(const void *one, const void *other) {
+    int64_t a = ((const Point *)one)->cell[0], b = ((const Point *)other)->cell[0];
+    return (a > b) - (a < b);
+}
+
+static int by_segment(const void *one, const void *other) {
+    const Item *a = one, *b = other;
+    if (a->segment != b->segment) return a->segment > b->segment ? 1 : -1;
+    return (a->patch > b->patch) - (a->patch < b->patch);
+}
+
+/* Finds what `follow` would for each segment, if all are points. It goes through the patches once, not once for each. */
+static int place_points(Sampling *sampling) {
+    Question *question = sampling->question;
+    const Table *table = sampling->table;
+    int64_t count = question->body.segments, samples = question->body.samples[0];
+    Point *points = scratch_take(&question->scratch, count, sizeof *points);
+    if (!points) return -1;
+    for (int64_t at = 0; at < count; at++) {
+        const Segment *segment = &question->segments[at];
+        points[at] = (Point){.segment = segment};
+        for (int axis = 0; axis < table->grid->dim; axis++)
+            points[at].cell[axis] = line_cell(table->grid, segment, samples, axis, segment->first);
+    }
+    qsort(points, count, sizeof *points, by_x);
+    for (int64_t at = 0; at < table->count; at++) {
+        if (at && at % SAMPLES_A_BREATH == 0 && breathe(sampling->mesh->breath)) return -1;
+        const Patch *patch = &table->patches[at];
+        const Box *box = &patch->box;
+        const Point *it = points;
+        for (int64_t left = count; left > 1; left -= left / 2) it += it[left / 2].cell[0] < box->lo[0] ? left / 2 : 0;
+        for (it += it->cell[0] < box->lo[0]; it < points + count && it->cell[0] < box->hi[0]; it++) {
+            const int64_t *cell = it->cell;
+            if ((cell[1] < box->lo[1]) | (cell[1] >= box->hi[1]) | (cell[2] < box->lo[2]) | (cell[2] >= box->hi[2]))
+                continue;
+            const Segment *own = it->segment;
+            Item item = {patch, own, shared_level(table->grid, question, patch), {own->first, 0}, {own->end, 1}};
+            if (output_add(&sampling->items, &item, sizeof item)) return -1;
+            sampling->samples++;
+        }
+    }
+    qsort(sampling->items.data, sampling->items.size / sizeof(Item), sizeof(Item), by_segment);
+    return 0;
+}
+
 int answer_line(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     Item usual[ITEMS_USUAL];
     Sampling sampling = {mesh, question, read_line, .items = {(char *)usual, 0, sizeof usual}};
     int status = (sampling.table = table_for(mesh, question)) ? 0 : -1;
-    for (uint32_t at = 0; !status && at < question->body.segments; at++)
+    bool has_many_points = question->body.segments >= SORTED_POINTS_MIN;
+    for (uint32_t at = 0; has_many_points && at < question->body.segments; at++)
+        has_many_points = question->segments[at].end - question->segments[at].first == 1;
+    if (!status && has_many_points) status = place_points(&sampling);
+    for (uint32_t at = 0; !status && !has_many_points && at < question->body.segments; at++)
         status = at && breathe(mesh->breath) ? -1 : follow(&sampling, &question->segments[at]);
     size_t count = status ? 0 : sampling.items.size / sizeof(Item);
     if (count && (!(sampling.offsets = scratch_take(&question->scratch, sampling.samples, sizeof(int64_t))) ||

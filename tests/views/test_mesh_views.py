@@ -56,6 +56,17 @@ def test_probe(world):
         assert not mesh.sample(field, at[None], {result["rank"]})[1][0]
 
 
+@pytest.mark.parametrize("count", [63, 64, 2048])
+def test_a_probe_of_many_points(world, count):
+    """From 64, the kernel sorts them. Some are the domain's corners, and some repeat."""
+    mesh, nodes = world
+    at = mesh.rng.uniform(mesh.low, mesh.high, (count, mesh.spec.dim))
+    at[:4], at[-8:, 0] = [mesh.high, mesh.low, at[5], at[5]], at[6, 0]
+    for field in FIELDS:
+        result = ask(nodes, "probe", field=field, at=at.tolist())
+        np.testing.assert_array_equal(result["value"], mesh.sample(field, at)[0])
+
+
 def test_line(world):
     mesh, nodes = world
     for field in FIELDS:

@@ -55,6 +55,14 @@ def test_a_sample_has_each_fields_nearest_value(world):
         check_samples(window, values[at], valid[at])
 
 
+def test_each_of_many_points_has_each_fields_nearest_value(world):
+    parts = world.parts()
+    at = under(parts, points := np.array([world.point() for _ in range(70)]))
+    for text in TEXTS:
+        values, valid, _ = world.evaluate(parts, text)
+        check_samples(world.ask("probe", field=text, at=points.tolist()), values[at], valid[at])
+
+
 @pytest.mark.parametrize("where", [None, "h > 0", "q > -1"])
 def test_sums_are_weighted_and_maxima_have_their_true_places(world, where):
     parts = world.parts()
