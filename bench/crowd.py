@@ -34,6 +34,7 @@ from livesteer.launch.plan import CELL_SIZE_DEFAULT
 
 FREE_BYTES_MIN = 8 << 30
 IDLE_S, TIMEOUT_S = 5.0, 60.0
+READINGS_MAX = 10
 PSS_SAMPLE = 8  # processes of each role; reading it walks their page tables
 COUNT = click.IntRange(1)
 
@@ -63,7 +64,10 @@ class Reading:
 
     def __init__(self, cluster: LocalCluster, pids: dict[str, list[int]]) -> None:
         with cluster.connect(timeout=TIMEOUT_S) as run:
-            self.status = run.status(nodes=True)
+            for _ in range(READINGS_MAX):  # A starved agent may not answer in time.
+                self.status = run.status(nodes=True)
+                if all(node.detail for node in self.status.nodes):
+                    break
         self.dials = sum(node.detail["dials"] for node in self.status.nodes)  # since the agents started
         self.at, self.usage = time.monotonic(), usage_by_role(pids)
         self.totals = {(role, "cpu_ms"): 1e3 * sum(it.cpu_s for it in self.usage[role]) for role in ROLES}
@@ -75,7 +79,7 @@ class Reading:
 
     def since(self, before: Reading) -> dict[str, Any]:
         seconds, steps = self.at - before.at, self.status.step - before.status.step
-        roles: dict[str, dict[str, float]] = {role: {} for role in ROLES}
+        roles: dict[str, dict[str, float]] = {role: {} for role in self.usage}
         for (role, what), total in self.totals.items():
             each = (total - before.totals[role, what]) / len(self.usage[role])
             roles[role][f"{what}_per_s"] = round(each / seconds, 2)
