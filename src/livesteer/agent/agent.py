@@ -144,7 +144,7 @@ class Agent:
 
     def _offer(self) -> None:
         attempt = self.frames.attempt
-        is_holder = any([it < attempt for it, _ in finals.files_in(self.folder.path)])
+        is_holder = any([it < attempt for it in finals.attempts_in(self.folder.path)])
         holders = bits.pack(is_holder and 1 << self.cluster.nodes.index(self.node))
         if (offers := tree.Offers(self._backlog.offers(attempt), holders)) != self._offered:
             self._offered = offers
@@ -207,7 +207,7 @@ class Agent:
         if self._box.removed:
             with contextlib.suppress(OSError):
                 self._rebuild_folder()
-        if now >= self._survey_at or not frames.readers:
+        if is_due := now >= self._survey_at or not frames.readers:
             is_rare = self._survey_s == _SURVEY_S_MAX
             self._survey_at = Chime(now).next_at(now + 1, _SURVEY_S_MAX) if is_rare else now + self._survey_s
             self._survey_s = min(2 * self._survey_s, _SURVEY_S_MAX)
@@ -215,7 +215,8 @@ class Agent:
             if frames.readers and not self.meter.free:
                 self.meter.place(frames.readers)
         self._reporter.watch(now, self._bulk.problem)
-        self._offer()
+        if is_due or self._offered.offers or self._offered.holders:  # It lists folders, and a new attempt calls it too.
+            self._offer()
 
     def _look(self, in_full: bool = False, is_rung: bool = False) -> None:
         """Catch up with the ranks."""

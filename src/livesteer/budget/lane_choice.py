@@ -16,6 +16,8 @@ FRAMES_SHARE = 0.6  # Frames begin if they would take no more than this,
 _FRAMES_SHARE_MAX = 0.7  # and end if they take more than this.
 UNWATCHED_SHARE = 0.04  # For frames that nobody has asked for, so that a hung or dead run can be inspected.
 _UNWATCHED_HYSTERESIS = 1.4
+_AT_ONCE_SHARE = 0.25  # Frames that take so little begin before a new load's cost has been seen.
+_AGENTS_PART = 0.8  # of what the ranks' answers take with their sending. An agent binds no arrays, and copies less.
 _CROWDING_SHARE = 0.5  # An agent on the ranks' cores that takes less, with its frames, is not what uses the budget up.
 
 # A reason to change lanes must last for so many periods. Towards beginning frames, a period of one step counts as a
@@ -56,7 +58,8 @@ class LaneChoice:
             is_rested = self._rest_s <= 0 or share < self._rest_share / 2
             would_fit = self._would_fit(reading, controller, share)
             # A new load need not wait, unless the agents are on the ranks' cores. Then its cost has to be seen first.
-            reason = min(reading.steps / 2, 1) if was_watched else _PERIODS_TO_CHANGE - signals.sharing
+            is_doubtful = signals.sharing and share > _AT_ONCE_SHARE
+            reason = min(reading.steps / 2, 1) if was_watched else _PERIODS_TO_CHANGE - is_doubtful
             self._doubts = self._doubts + reason if would_fit else 0.0
             if is_rested and self._doubts >= _PERIODS_TO_CHANGE:
                 self.keeps_frames, self._doubts = True, 0.0
@@ -82,14 +85,14 @@ class LaneChoice:
             self._wary_s = _WARY_S * is_crowded
 
     def _would_fit(self, reading: Reading, controller: Controller, share: float) -> bool:
-        """An agent on the ranks' cores takes about as long over answers as they do. Work that can wait is left out."""
+        """Work that can wait is left out."""
         if not reading.signals.sharing:  # Slack may hide a part of the frames, which is worth one trial.
             return share <= (1 if self._next_rest_s == _REST_S_MIN else FRAMES_SHARE)
         recent, budget = controller.recent, controller.allowance.budget
         quick = max(recent.quick, shares_of(reading.spent, reading.elapsed_s).quick)
         # A frame's time has the binding of the solver's arrays too.
         fetching = controller.allowance.crowding * reading.fetch_s * reading.steps / (reading.elapsed_s or 1.0)
-        answers = max(quick - fetching, 0.0) * (2 if self._wary_s > 0 else 1)
+        answers = max(quick - fetching, 0.0) * (2 if self._wary_s > 0 else _AGENTS_PART)
         others = recent.fixed - recent.frames + min(recent.commands + recent.meetings, COMMANDS_FLOOR * budget)
         total = share * budget + answers + others
         return share <= FRAMES_SHARE and total <= TARGET * budget and not reading.signals.short
