@@ -160,6 +160,8 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     it->persistent_least = words->persistent;
     if ((it->eventful = words->news < 0) && tell(it, NAME("_count_news"), in_step)) return NULL;
     it->called |= words->call < 0 || sensor->elapsed_s + HASTE * sensor->most_s >= it->due_s;
+    bool is_second_over = floor(sensor->elapsed_s) > floor(sensor->elapsed_s - times[SINCE]);
+    if (is_second_over && in_step == Py_True && !it->called && sensor->ballots && tell(it, NAME("_tell_work"), NULL)) return NULL;
     if (words->kept > it->proved) {
         it->proved = words->kept;
         if (tell(it, NAME("_prove"), NULL)) return NULL;

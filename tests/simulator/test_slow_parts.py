@@ -11,6 +11,7 @@ from unittest.mock import patch
 import pytest
 
 from livesteer.client.gateways import Gateways
+from livesteer.rank.boundary.accounts import Accounts
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import api
 from livesteer.wire.link import Link
@@ -234,6 +235,18 @@ def test_a_node_whose_ranks_are_slow_stands_out(shape):
             seen = site.status()
         assert set(seen.slow) == {"node4"}
         assert [it.work_s / step_s for it in seen.nodes] == pytest.approx([0.9, 0.9, 0.9, 0.9, 1.8, 0.9], rel=0.25)
+
+
+@pytest.mark.parametrize("wait_s", [0, 1, 2])
+def test_a_slow_node_is_named_as_soon_where_periods_are_long(wait_s):
+    with patch.object(Accounts, "_plan_period", lambda *_: 3.0), running(10, step_s=0.3) as site:
+        site.world.run(wait_s)
+        process = site.world.job.ranks[4].process
+        with patch.object(
+            process, "sleep", lambda seconds, sleep=process.sleep: sleep(seconds * (1 + (seconds > 0.15)))
+        ):
+            site.world.run(5)
+            assert set(site.status().slow) == {"node4"}
 
 
 @pytest.mark.parametrize(

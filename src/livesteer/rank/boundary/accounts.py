@@ -22,6 +22,7 @@ from livesteer.rank.node import Node
 from livesteer.rank.publishing.publisher import Publisher
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
+_PERIOD_S_MAX = 3.0
 _LANE_TURN_S = 3.0
 
 
@@ -126,8 +127,10 @@ class Accounts:
     def _plan_period(self, reading: Reading) -> float:
         if not reading.signals.watched:  # The run has budget to spare, and should change its lane soon if that ends.
             return PERIOD_S
-        # A rank tells of its work once a period, so longer ones would name a slow node late. See journal/busy-cores.md.
-        return min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
+        # Every rank of a core pays for the settling, so crowded and slow cores have longer periods, except in debt.
+        crowding = 1.0 if self.controller.queries.account.owed_s else self.controller.allowance.crowding
+        longest_s = min(max(crowding, 2.0) * PERIOD_S, _PERIOD_S_MAX)
+        return min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), longest_s)
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

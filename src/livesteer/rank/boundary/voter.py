@@ -360,6 +360,12 @@ class Voter(Votes):
             if self._writer:
                 self._writer.floats[WORK_S] = self._sensor.work_s(in_step or not self._accounts.rhythm.span_steps)
 
+    def _tell_work(self) -> None:
+        """In a long period, so that a node which has become slow is named no later than in short ones."""
+        sensor = self._sensor
+        if self._writer and sensor.steps:
+            self._writer.floats[WORK_S] = max(sensor.elapsed_s / sensor.steps - sensor.slack_s, 0.0)
+
     def _may_relay(self) -> bool:
         """A relay takes two collectives, so while commands are over their rate each waits for more entries."""
         rhythm = self._accounts.rhythm
