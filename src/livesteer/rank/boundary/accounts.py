@@ -23,6 +23,8 @@ from livesteer.rank.publishing.publisher import Publisher
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
 _PERIOD_S_MAX = 3.0
+_NEAR_BUDGET, _WORTH_GATHERING = 0.8, 0.25  # These are shares of the budget: of all steering, and of commands.
+_GATHERING_STEPS, _GATHERING_S_MAX = 3, 2.0
 _LANE_TURN_S = 3.0
 
 
@@ -39,6 +41,7 @@ class Accounts:
         self.laps = Laps()
         self.pace = Pace(budget)
         self.due_s = 0.0  # how long the sensor's period is to be
+        self.intake_ballots = 1  # Those that have new entries are at least so many apart.
         self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
         self.is_commanded = False  # for the signal of that name
@@ -121,8 +124,20 @@ class Accounts:
             thinned_from=controller.orders.thinned_from,
         )
         self.pace = Pace(controller.allowance.budget, rhythm.step_s)
+        self._plan_intake(ballot_steps)
         period_s = self._plan_period(reading)
         self.due_s = 0.0 if starting else period_s - 1.5 * rhythm.step_s * ballot_steps
+
+    def _plan_intake(self, ballot_steps: int) -> None:
+        """A boundary with commands costs every rank much the same however many it has, so near the budget they gather.
+
+        That about halves their cost, and so it goes on until twice their cost would fit.
+        """
+        recent, budget, rhythm = self.controller.recent, self.controller.allowance.budget, self.rhythm
+        saved = recent.commands * (self.intake_ballots > 1)
+        is_needed = sum(recent) + saved > _NEAR_BUDGET * budget and recent.commands + saved > _WORTH_GATHERING * budget
+        steps = min(int(_GATHERING_S_MAX / (rhythm.step_s or 1.0)), _GATHERING_STEPS) * is_needed
+        self.intake_ballots = math.ceil(max(steps, rhythm.intake_steps) / ballot_steps)
 
     def _plan_period(self, reading: Reading) -> float:
         if not reading.signals.watched:  # The run has budget to spare, and should change its lane soon if that ends.

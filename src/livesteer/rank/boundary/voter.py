@@ -75,7 +75,7 @@ class Voter(Votes):
     __slots__ = (
         *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger", "_likeness"),
         *("_longest", "_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
-        *("_start", "_met_at", "_noted", "_steps_left", "_take_at", "_words", "_writer"),
+        *("_start", "_intake_at", "_met_at", "_noted", "_steps_left", "_take_at", "_words", "_writer"),
         *("ballot", "compare_due", "memory", "parted", "seats", "settled", "under_way", "votes"),
     )
 
@@ -128,7 +128,7 @@ class Voter(Votes):
         self._short_votes = np.zeros(_OVERDUE + 1)
         self._short: Any = self._short_votes.data
         self._cast_have = self._batches = -1  # That copy was made with these values.
-        self._relayed_at = 0
+        self._relayed_at = self._intake_at = 0  # So many ballots had been cast at the last relay, and new entries.
         self._take_at = 0.0
 
         # For a solver with no reduction.
@@ -343,7 +343,10 @@ class Voter(Votes):
             if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
                 with self._sensor.aside(UPKEEP):
                     self._likeness.compare(self._parameters())
+        highest = self.ballot.highest
         lacking = commanded and self.ballot.count(self._words[-Ballot.WIDTH :])
+        if self.ballot.highest > highest:
+            self._intake_at = self._reductions
         self._news[:] = self._copy
         if lacking and self._may_relay():
             self._relayed_at = self._reductions
@@ -391,6 +394,9 @@ class Voter(Votes):
 
     def _take_staged(self) -> None:
         if not self._writer or self._ledger.full or (now := clock.now_s()) < self._take_at:
+            return
+        is_gathering = self._reductions + 1 - self._intake_at < self._accounts.intake_ballots
+        if is_gathering and self.ballot.highest <= self._ledger.have:  # A rank that lags would cause a relay.
             return
         box = self._writer.mailbox
         self._sensor.begin()
