@@ -46,6 +46,25 @@ def test_it_gets_the_answers_that_the_full_client_does(start_cluster, light):
     assert json.loads(status.stdout)["step"], status.stderr
 
 
+KEPT = """
+import sys, livesteer
+peak = livesteer.connect(sys.argv[1], timeout=60)["water"].kept("peak")
+for it in (peak.max(region="town"), peak.area(where="value > 0.3"), peak.probe(at={"quay": (5000, 4000)}), peak.sum(),
+           peak.line(start=(0, 0), end=(900, 900)), peak.window("2 * value")):
+    print(it.result)
+"""
+
+
+def test_it_works_out_the_views_of_a_kept_map(start_cluster, light):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=["--patches", "64", "--pace-ms", "20"], budget=1)
+    with cluster.connect(timeout=60) as run:
+        run["water"].track("peak", "depth", shape=(20, 30)).wait()
+        run["water"].tracked("peak")
+        run.forget("peak").wait()
+    lightly, fully = python("-c", KEPT, cluster.folder, env=light), python("-c", KEPT, cluster.folder)
+    assert (lightly.stderr, lightly.stdout) == ("", fully.stdout) and "quay" in fully.stdout
+
+
 @pytest.mark.parametrize(
     "words",
     [
@@ -54,6 +73,7 @@ def test_it_gets_the_answers_that_the_full_client_does(start_cluster, light):
         ("-m", "livesteer", "config", "--cflags"),
         ("-m", "livesteer", "history", "--export", "log.jsonl"),
         ("-c", "import livesteer; livesteer.attach()"),
+        ("-c", "import livesteer; livesteer.open('run')"),
     ],
 )
 def test_what_needs_the_full_install_says_so(light, words):

@@ -2,15 +2,20 @@
 
 from __future__ import annotations
 
+import contextlib
+import os
 import shutil
+from dataclasses import replace
 from pathlib import Path
+from random import Random
 
 import pytest
 
-from livesteer import BadRequest, Incomplete
+from livesteer import BadRequest, Incomplete, SteeringError
 from livesteer.gateway import track_store
 from livesteer.tracks import interim, sheet
 from tests.simulator.test_tracks import ORDERS, SHAPE, MeetingSea, Sea, check
+from tests.simulator.trial import Trial, random_shape
 from tests.simulator.world import Shape, World
 
 
@@ -157,6 +162,23 @@ def test_the_oldest_maps_make_way_on_nodes_and_in_the_store(monkeypatch):
                 kept(user, at_step=step)
 
 
+def test_a_node_that_a_resume_has_left_out_still_hands_its_maps_over():
+    with World(Shape(toy=MeetingSea)) as world:
+        user, first = begin(world, keep_every=10)
+        world.kill("gateway0")
+        reach(world, (due := (first // 10 + 2) * 10) + 25)
+        world.job.kill()
+        agents = [it for it in world.names if it.startswith("agent")]
+        world.kill(agents[-1])
+        world.start("gateway0")
+        world.run(1.5)
+        world.launch(world.job.checkpoints[-1], 2)
+        reach(world, due + 40)
+        world.start(agents[-1])
+        world.run(3)
+        assert step_of(user, at_step=due) == due
+
+
 def test_a_run_that_has_died_keeps_its_maps():
     with World(Shape(toy=Sea)) as world:
         user, first = begin(world, keep_every=10)
@@ -164,3 +186,39 @@ def test_a_run_that_has_died_keeps_its_maps():
         world.job.kill()
         world.run(3)
         assert step_of(user, at_step=due + 5) == due
+
+
+class Keeping(Trial):
+    """Its users keep a track of every fifth step, and ask for its earlier maps."""
+
+    def __init__(self, *args):
+        super().__init__(*args)
+        self.maps = []
+
+    def _work(self, user, gap_s):
+        super()._work(user, gap_s)
+        if self._loaded and user.run and self.random.random() < 0.3:
+            user.process.create_task(self._use(user.run, self.random.randrange(40)))
+
+    async def _use(self, run, back):
+        with contextlib.suppress(SteeringError):
+            await run.objects()
+            if "peak" not in [it.name for it in await run.orders()]:
+                await run["sea"].track("peak", "h", shape=SHAPE, keep_every=5)
+            step = (await run["sea"].max("h")).step - back
+            self.maps.append((step, await run["sea"].kept("peak", at_step=step)))
+
+
+def test_among_random_faults_a_map_is_the_one_that_was_due_or_an_error():
+    checked = 0
+    for seed in range(int(os.environ.get("TRACK_SEEDS", 8))):
+        print("seed", seed)
+        random = Random(seed)
+        with World(replace(random_shape(random), toy=(Sea, MeetingSea)[seed % 2]), seed) as world:
+            (trial := Keeping(world, random)).run()
+        for step, found in [it for it in trial.maps if it[1].complete]:
+            check(found)
+            is_resumed = len(world.jobs) > 1  # The run may then have gone back behind that step.
+            assert found.step == step // 5 * 5 or found.ended or (is_resumed and found.step <= step)
+            checked += 1
+    assert checked > 50

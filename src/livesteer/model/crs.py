@@ -101,6 +101,8 @@ def transformer(source: str, target: str) -> Any:
 
 def globe_of(spec: ObjectSpec) -> Globe | None:
     """None if the object is flat. One in degrees that names no known system is taken to be on WGS 84."""
+    if spec.unit == "m" and spec.domain and not may_be_degrees(outline_of(spec)):  # The light client may lack PROJ.
+        return None
     with suppress(BadRequest):
         if spec.crs:
             return _globe(spec.crs)
