@@ -238,3 +238,17 @@ def test_an_agent_has_one_message_each_way_for_all_gateways_batches_about_a_fram
     assert lanes[-1] and queries.served == 1 and queries.percentile(0.99) < 0.6 / 3
     for node in world.cluster.nodes:
         assert writes["to", node] / 20 < departures + 1 and writes["from", node] / 20 < departures + 2.5
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_frames_outlast_a_short_slow_spell_that_the_credit_covers(seed):
+    costs = replace(LONG, step_s=0.2, binding_s=4e-3, query_s=2.5e-5, fast_path=True)
+    with started(costs, seed=seed) as (world, lanes):
+        queries = Stream(Team(world, "team", 6), probe, 100, burst=4)
+        world.run(20)
+        del lanes[:-1]
+        queries.forget()
+        for slowness, seconds in ((2.2, 4), (1, 20)):
+            world.slowness = slowness
+            stretch = measure(world, seconds)
+    assert all(lanes) and queries.served == 1 and stretch.added < BUDGET

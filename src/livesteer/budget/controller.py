@@ -15,7 +15,7 @@ from itertools import repeat
 
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.monitors import MonitorsPace
-from livesteer.budget.queries import FALL_MAX, RANGE, RESPONSE_S, RESTING_RATE, QueryPace, follow
+from livesteer.budget.queries import RANGE, RESTING_RATE, QueryPace, follow
 from livesteer.budget.reading import Reading, Spent
 
 # The margin is for what no clock shows, such as the solver's caches going cold, and its reduction being wider.
@@ -71,15 +71,11 @@ class _Leaps:
 
 
 class Controller:
-    """`recent` has the shares of step time that steering has lately added, hiccups apart.
-
-    `pressure` is 1 when upkeep, frames and quick queries have just taken all that is theirs, in the last second or so.
-    """
+    """`recent` has the shares of step time that steering has lately added, hiccups apart."""
 
     def __init__(self, budget: float) -> None:
         self.allowance = Allowance(0, budget, RESTING_RATE * budget, Spent().shown, pace=TARGET * budget)
         self.recent = Spent()
-        self.pressure = 0.0
         self.queries = QueryPace(budget)
         self.orders = MonitorsPace()
         self._admitted_s = 0.0  # that gateways have lately sent for the ranks to answer
@@ -135,8 +131,6 @@ class Controller:
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
         bulk_aim = max(threads_aim - recent.views, _BULK_FLOOR * threads_aim)
         bulk_load = reading.spent.transfers / own_s / bulk_aim
-        pressure = (fixed + reading.spent.quick / own_s) / (target - left + quick_aim)
-        self.pressure += (min(pressure, FALL_MAX) - self.pressure) * min(elapsed_s / RESPONSE_S, 0.5)
         self._admitted_s = kept * self._admitted_s + reading.admitted_s
         self.allowance = Allowance(
             period=before.period + 1,

@@ -17,8 +17,9 @@ _FRAMES_SHARE_MAX = 0.7  # and end if they take more than this.
 UNWATCHED_SHARE = 0.04  # For frames that nobody has asked for, so that a hung or dead run can be inspected.
 _UNWATCHED_HYSTERESIS = 1.4
 _AT_ONCE_SHARE = 0.25  # Frames that take so little begin before a new load's cost has been seen.
-_AGENTS_PART = 0.8  # of what the ranks' answers take with their sending. An agent binds no arrays, and copies less.
+_AGENTS_PART = 0.9  # of what the ranks' answers take with their sending. An agent binds no arrays, and copies less.
 _CROWDING_SHARE = 0.5  # An agent on the ranks' cores that takes less, with its frames, is not what uses the budget up.
+_DEBT_PART = 0.25  # Frames end once queries owe this part of their credit, which is long before any is refused.
 
 # A reason to change lanes must last for so many periods. Towards beginning frames, a period of one step counts as a
 # half, so one long step is no reason.
@@ -36,6 +37,7 @@ class LaneChoice:
         self._rest_share = 0.0  # unless their predicted share falls to half of this, which it was as the rest began.
         self._next_rest_s = _REST_S_MIN
         self._wary_s = 0.0  # So much is left of _WARY_S.
+        self._owed_s = 0.0  # by queries, after the period before
         self._acted_s = RECENT_S  # Since scheduled actions, which can't wait, last took more than the frames.
 
     def settle(self, reading: Reading, controller: Controller, frames_apart_s: float) -> None:
@@ -63,6 +65,7 @@ class LaneChoice:
             self._doubts = self._doubts + reason if would_fit else 0.0
             if is_rested and self._doubts >= _PERIODS_TO_CHANGE:
                 self.keeps_frames, self._doubts = True, 0.0
+        self._owed_s = controller.queries.account.owed_s
 
     def _judge_frames(self, reading: Reading, controller: Controller, share: float) -> None:
         """The sensor leaves out what fits into the ranks' slack, so this follows that too."""
@@ -70,7 +73,9 @@ class LaneChoice:
         felt = reading.spent.frames / (elapsed_s or 1.0) / budget
         share = min(share, max(felt, share / 2))
         in_lane = (recent.frames + recent.agents + recent.reports) / budget
-        is_crowded = reading.signals.sharing and controller.pressure > 1 and in_lane > _CROWDING_SHARE
+        account = controller.queries.account
+        is_short = reading.signals.short or account.owed_s > max(_DEBT_PART * account.credit_s, self._owed_s)
+        is_crowded = reading.signals.sharing and is_short and in_lane > _CROWDING_SHARE
         is_needed = controller.orders.needs_frames_time or (self._acted_s < RECENT_S and sum(recent) > budget)
         if share <= _FRAMES_SHARE_MAX and not (is_crowded or is_needed):
             self._doubts = max(self._doubts - 1 / 4, 0.0)
