@@ -16,7 +16,9 @@ Only the chosen option was built. The others were weighed on paper.
 | **The reply when the user first enters an input or starts a drawing** | Chosen. It also covers the moment between reading a value and the first key |
 
 After a conflict the basis moves to the last entry that was shown, and not to the present. So a second Send meets whatever came while the user was reading.
-A conflict with a forcing leaves the basis alone, since the log names only the forcing then, and an earlier write may be hidden behind it. If the forcing began after the basis, that costs one more press.
+It moves only for the place that was refused. At first it moved for the whole form, so a user who answered a conflict by choosing another region overwrote an earlier write there, which no conflict had shown.
+The note counts as an input too, since a form that is still filled in from the last command needs no other.
+A conflict with a forcing leaves the basis alone, since the log names only the forcing then, and an earlier write may be hidden behind it. If the forcing began after the basis, that costs two more presses.
 
 The console's commands overlook their own user's writes. Otherwise the second of two tabs that waited through an outage would be refused, as would a second command on a held map. The price is that people who share a token aren't protected from each other.
 

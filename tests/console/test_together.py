@@ -99,6 +99,39 @@ def test_a_write_is_based_on_the_map_that_is_shown(ann, bob, page):
     ann.send("#4 applied")
 
 
+def test_a_conflict_in_one_place_does_not_excuse_unseen_work_in_another(ann, bob, page):
+    ann.press("Hold")
+    bob["water"].set("bed", 30.0, region=EAST)
+    bob["water"].set("bed", 20.0, region=WEST).wait()
+    ann.form("water", "set", field="bed", value=0, region="1000, 1000, 3000, 3000")
+    ann.send(re.compile("bob got there first, with #2$"))
+    ann.fill(region="8000, 5000, 10000, 7000")
+    ann.send(re.compile("bob got there first, with #1$"))
+    assert bob["water"].probe("bed", at=(9000, 6000)).value == 30
+    ann.fill(value=1)
+    ann.send("#3 applied")
+
+
+def test_a_write_that_came_while_the_note_was_being_typed_is_not_overwritten(ann, bob, page):
+    ann.form("water", "set", field="bed", value=0, region="8000, 5000, 10000, 7000")
+    ann.send("#1 applied")
+    page.fill("#note", "level again")
+    step = bob["water"].set("bed", 30.0, region=EAST).wait().step
+    wait_until(lambda: int(page.inner_text("#shown").split()[1].strip(",")) > step)
+    ann.send("bob got there first, with #2")
+
+
+def test_override_is_not_offered_for_other_input_than_was_refused(cluster, ann, bob, page):
+    bob.follow("breach", "inflow", *FOREVER).wait()
+    ann.form("breach", "set", inflow=50)
+    cluster.hold("gateway0")
+    ann.send("Still trying")
+    ann.fill(inflow="", wind=3)  # Somebody else may be forcing that.
+    cluster.release("gateway0")
+    ann.shows("#conflict", "bob forces breach.inflow")
+    assert page.is_hidden("#override")
+
+
 def test_anothers_items_show_their_user_and_a_forcing_takes_an_override(ann, bob, page):
     bob.follow("breach", "inflow", *FOREVER, note="a surge")
     bob.record("quay", "water", "probe", {"field": "depth", "at": (500, 500)}).wait()

@@ -1,16 +1,21 @@
 // What a form's command is based on, and who got there first if the log refuses it.
 //
 // The basis is the reply that the page showed when the user began on the form. Later replies don't move it, since typed
-// text hides a parameter's value, and nobody watches the map while typing. Only a conflict that is shown does.
+// text hides a parameter's value, and nobody watches the map while typing. A conflict that is shown moves it, but only
+// for the same place: the log has said nothing of what was written elsewhere.
 
 import { byId, make } from "./dom.js";
 import { outlines, regionsIn, rowElement, rowsOf } from "./entries.js";
 import { clip } from "./format.js";
+import { encode } from "./wire.js";
 
 const OVERRIDE = "; give override";
 
 const isOfForcing = ({ message }) => message.includes(OVERRIDE);
 const usersOf = ({ entries }) => clip([...new Set(entries.map(({ command }) => command.user))].join(", "), 80);
+
+/** Calls with the same write to the same parameters, or differ only in their `value`. */
+export const placeOf = ({ args }, form) => encode(form.keeps ? Object.keys(args) : { ...args, value: null });
 
 export function conflictWords(error) {
   const indices = error.entries.map(({ index }) => `#${index}`).join(", ");
@@ -20,6 +25,7 @@ export function conflictWords(error) {
 
 export class Conflicts {
   #basis = null; // {index, attempt}
+  #moved = null; // {index, attempt, place}, after a conflict
   #entries = [];
 
   constructor(link, map) {
@@ -41,12 +47,13 @@ export class Conflicts {
   }
 
   /** Part of a Submit. A user's own commands, from any tab or script, are never in their way. */
-  get guard() {
-    return { based_on: this.#basis.index, based_on_attempt: this.#basis.attempt, overlooks_own: true };
+  guard(place) {
+    const { index, attempt } = this.#moved?.place === place ? this.#moved : this.#basis;
+    return { based_on: index, based_on_attempt: attempt, overlooks_own: true };
   }
 
   reset() {
-    this.#basis = null;
+    this.#basis = this.#moved = null;
     this.hide();
   }
 
@@ -55,16 +62,18 @@ export class Conflicts {
     byId("conflict").hidden = byId("override").hidden = true;
   }
 
-  show(error, timeUnit) {
+  /** If the form `isEdited` since, Override would send another command than the one that was refused. */
+  show(error, place, isEdited, timeUnit) {
     const [entries, isForced] = [(this.#entries = error.entries), isOfForcing(error)];
-    if (!isForced && entries.length) this.#basis = { index: entries.at(-1).index, attempt: this.link.status.attempt };
+    const { attempt } = this.link.status;
+    if (!isForced && entries.length) this.#moved = { index: entries.at(-1).index, attempt, place };
     const rows = [...rowsOf(entries).values()];
     const list = make("ol", {}, ...rows.map((row) => rowElement(row, timeUnit, this.link.status)));
     for (const waiting of list.querySelectorAll(".end.warn")) waiting.remove(); // This list doesn't follow outcomes.
     const advice = isForced ? [] : [make("p", {}, "Look again. If you then press Send, yours goes on top.")];
     byId("conflict").replaceChildren(list, ...advice);
     byId("conflict").hidden = false;
-    byId("override").hidden = !isForced;
+    byId("override").hidden = !isForced || isEdited;
     byId("override").textContent = `Override, and end the forcing of ${usersOf(error)}`;
   }
 }

@@ -1,7 +1,7 @@
 // The panel that sends any declared command, or asks any view. Only the user changes what it would send.
 
 import { Answer } from "./answer.js";
-import { Conflicts } from "./conflict.js";
+import { Conflicts, placeOf } from "./conflict.js";
 import { byId, make, say } from "./dom.js";
 import { Fates } from "./fates.js";
 import { Form, viewKey } from "./form.js";
@@ -39,6 +39,7 @@ export class Steer {
     byId("action").onchange = () => this.#choose();
     byId("arguments").oninput = () => (this.#begin(), this.#edited());
     byId("arguments").addEventListener("focusin", () => this.#begin());
+    byId("note").onfocus = byId("note").oninput = () => this.#begin();
     byId("override").onclick = () => this.#submit({ override: true });
     byId("steer").onsubmit = (event) => (event.preventDefault(), this.#submit());
     byId("steer").onkeydown = (event) => void (event.repeat && event.key === "Enter" && event.preventDefault());
@@ -233,16 +234,17 @@ export class Steer {
   async #command(form, override) {
     this.#begin();
     const [{ texts }, note, { conflicts }] = [form, byId("note").value, this];
-    const call = { ...form.call(), ...conflicts.guard, note, override };
+    const call = form.call();
+    const place = placeOf(call, form);
     conflicts.hide();
     this.#paused = true;
     setTimeout(() => ((this.#paused = false), this.#enable()), PAUSE_MS);
-    const error = await this.sender.send(call, form.spec.time_unit);
+    const error = await this.sender.send({ ...call, ...conflicts.guard(place), note, override }, form.spec.time_unit);
     const isEdited = `${[...form.texts]}` !== `${[...texts]}`; // Then the next command has been begun already.
     if (!error && form.keeps) form.clear(texts);
     if (!error && byId("note").value === note) byId("note").value = "";
     if (form !== this.#form) return;
-    if (error?.code === "conflict") conflicts.show(error, form.spec.time_unit);
+    if (error?.code === "conflict") conflicts.show(error, place, isEdited, form.spec.time_unit);
     else if (!error && !isEdited) conflicts.reset();
     else if (error?.message.startsWith("based_on")) conflicts.reset(); // A restore has dropped the basis.
     this.map.redraw();
