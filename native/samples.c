@@ -734,6 +734,24 @@ INLINE int add_rectangle(Sampling *sampling, const Patch *patch) {
     return output_add(&sampling->items, &item, sizeof item);
 }
 
+INLINE bool is_sampled(const Axis *axis, const Box *box) {
+    return sample_from(axis, box->lo[axis->axis]) < sample_from(axis, box->hi[axis->axis]);
+}
+
+/* Among thousands of ranks, a window of the whole domain has far fewer samples here than there are patches. */
+static int add_rectangles(Sampling *sampling) {
+    const Table *table = sampling->table;
+    const Box *reach = &sampling->question->body.reach;
+    for (int64_t first = 0; first < table->count; first += GROUP) {
+        const Box *group = &table->groups[first / GROUP];
+        if (!meets(group, reach) || !is_sampled(&sampling->axes[0], group) || !is_sampled(&sampling->axes[1], group))
+            continue;
+        for (const Patch *it = table->patches + first; it < table->patches + least(first + GROUP, table->count); it++)
+            if (meets(&it->box, reach) && add_rectangle(sampling, it)) return -1;
+    }
+    return 0;
+}
+
 /* The samples that a slot stands for along one axis. */
 INLINE void slot_samples(const Axis *axis, const Level *level, int64_t origin, int32_t slot, int32_t range[2]) {
     for (int side = 0; side < 2; side++)
@@ -800,8 +818,7 @@ static int sample_window(Mesh *mesh, Question *question, PyObject *sources, PyOb
         for (int side = 0; side < 2; side++)
             origins[level][side] = first_cell(&sampling.axes[side], &sampling.table->grid->level[level]);
     if (!(sampling.offsets = scratch_take(&question->scratch, 2 * sampling.axes[0].count, sizeof(int64_t)))) return -1;
-    FOR_PATCHES(patch, sampling.table, &question->body.reach)
-        if ((status = add_rectangle(&sampling, patch))) break;
+    status = add_rectangles(&sampling);
     if (status >= 0 && question->body.flags & NESTED) status = drop_covered(&sampling);
     size_t start = out->size;
     if (conclude(&sampling, status < 0 ? -1 : 0, out, area)) return -1;
