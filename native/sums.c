@@ -118,9 +118,22 @@ static PyObject *spend(Sums *it, long kind, double cpu_s, double held_s) {
     return PyFloat_FromDouble(cpu_s + blocked_s);
 }
 
+/* A thread that is stopped looks like one that blocks. But a call can block only in a collective, or in the solver's own
+ * code. So `began_s` is by a clock that stands still for any other time in which the thread doesn't run.
+ * With a device, or with other Python threads, any call can block, and all of that time counts. */
 static int restart(Sums *it) {
-    it->waited_s = it->spun_s = 0;
-    return read_clock(it, NAME("held_s"), &it->began_s) || read_clock(it, NAME("cpu_s"), &it->began_cpu_s);
+    double held_s, cpu_s;
+    if (read_clock(it, NAME("held_s"), &held_s) || read_clock(it, NAME("cpu_s"), &cpu_s)) return -1;
+    PyObject *given = it->solver ? attribute(it->solver, NAME("solver_s")) : (malformed(), NULL);
+    double solver_s = given ? PyFloat_AsDouble(given) : -1;
+    Py_XDECREF(given);
+    if (solver_s == -1 && PyErr_Occurred()) return -1;
+    double explained_s = (cpu_s - it->read_cpu_s) + (solver_s - it->read_solver_s) + it->asleep_s;
+    if (solver_s < INFINITY && !it->shares_python) it->lost_s += excess(held_s - it->read_held_s, explained_s);
+    it->read_held_s = held_s, it->read_cpu_s = cpu_s, it->read_solver_s = solver_s;
+    it->began_s = held_s - it->lost_s, it->began_cpu_s = cpu_s;
+    it->waited_s = it->spun_s = it->asleep_s = 0;
+    return 0;
 }
 
 static PyObject *begin(Sums *it, PyObject *unused) { return restart(it) ? NULL : Py_NewRef(Py_None); }
@@ -165,6 +178,7 @@ static PyObject *count(Sums *it, PyObject *args) {
 
 static void release(Sums *it) {
     Py_XDECREF(it->clocks);
+    Py_XDECREF(it->solver);
     Py_XDECREF(it->table);
     Py_XDECREF(it->spent);
     Py_TYPE(it)->tp_free(it);
@@ -188,7 +202,8 @@ static PyMethodDef methods[] = {
 static PyMemberDef members[] = {
     {"_clocks", T_OBJECT_EX, offsetof(Sums, clocks)}, {"table", T_OBJECT_EX, offsetof(Sums, table)},
     {"_spent_s", T_OBJECT_EX, offsetof(Sums, spent)}, {"_core", T_LONG, offsetof(Sums, core)},
-    {"_ballots", T_LONG, offsetof(Sums, ballots)},
+    {"_ballots", T_LONG, offsetof(Sums, ballots)}, {"solver", T_OBJECT_EX, offsetof(Sums, solver)},
+    {"_shares_python", T_BOOL, offsetof(Sums, shares_python)}, OWN(asleep_s),
     OWN(first), OWN(felt), OWN(began_s), OWN(began_cpu_s), OWN(waited_s), OWN(spun_s), OWN(aside_until),
     OWN(period_s), OWN(upkeep_s), OWN(mates_s), OWN(agent_s), OWN(elsewhere_s), OWN(slack_s), OWN(commanded_s),
     OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),

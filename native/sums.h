@@ -10,9 +10,12 @@ typedef struct {
 typedef struct {
     PyObject ob_base;
     PyObject *clocks;        /* the names of budget/clock.py, which a simulator may replace */
+    PyObject *solver;        /* what has `solver_s` */
     PyObject *table, *spent; /* memoryviews of doubles: budget/cores.py's, and this period's time by kind */
     double first, felt, slowness;
     double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
+    double read_held_s, read_cpu_s, read_solver_s, asleep_s, lost_s; /* for `restart` */
+    char shares_python;
     double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
     double cast_at, left_at, busy_from, busy_s, lead_s;         /* of that ballot */
     double usual_calls_s, usual_slack_s; /* of this rank, and of its whole node */

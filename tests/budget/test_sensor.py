@@ -59,7 +59,7 @@ def measure(monkeypatch, ranks: list[Rank], in_step: bool = True) -> Spent:
             for rank, running, sensor in zip(ranks, own, sensors, strict=True):
                 sensor.begin()
                 running.now_s += (rank.cpu + rank.blocked + rank.collective + rank.queued) * MS
-                sensor.calls.solver.solver_s += rank.blocked * MS * rank.blocks_in_solver
+                sensor.solver.solver_s += rank.blocked * MS * rank.blocks_in_solver
                 running.cpu_s += (rank.cpu + rank.collective) * MS
                 running.queued_s += rank.queued * MS
                 sensor.note_wait(rank.collective * MS, rank.collective * MS)

@@ -35,9 +35,8 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import partial
 from itertools import accumulate
-from operator import methodcaller
+from types import SimpleNamespace
 from typing import Any
 
 from msgspec import Struct
@@ -45,7 +44,6 @@ from msgspec.structs import astuple
 
 from livesteer._native import Sums
 from livesteer.budget import clock, cores
-from livesteer.budget.call_clock import CallClock
 from livesteer.budget.controller import RECENT_S
 from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
 from livesteer.budget.reading import Reading, Signals, Spent
@@ -67,7 +65,6 @@ _FREE_STEPS = 3  # A rank that has got so far ahead is not being held by its nei
 _USED_S_MAX, _USED_STEPS_MAX, _USED_PART_MAX = 0.2, 2, 0.1
 _DRIFT_OVER_S, _DRIFT_OVER_PERIODS = 20.0, 8  # Ballots lose time in bursts, so they are charged its mean over so long.
 _SHARED_MEETINGS = 2  # A batch needs so many whatever its length. Any more are its handlers' own, and are billed.
-_SHARED_CLOCKS = {name: partial(methodcaller(name), clock) for name in ("now_s", "core")}  # looked up at each reading
 
 
 class _Meetings(Struct, gc=False):
@@ -91,7 +88,7 @@ class Sensor(Sums):
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
         *("_drift_lost", "_effects_s", "_fetched_s", "_paces_s", "_longest_s", "_was_commanded"),
         *("_met", "_met_after", "_slowness"),
-        *("_cast_steps", "asked_s", "calls", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
+        *("_cast_steps", "asked_s", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
@@ -99,6 +96,7 @@ class Sensor(Sums):
     _began_cpu_s: float
     _waited_s: float
     _spun_s: float
+    _asleep_s: float
     # This rank's, in this period.
     _period_s: float
     _upkeep_s: float  # in quick calls
@@ -117,8 +115,9 @@ class Sensor(Sums):
 
     def __init__(self, rank: int) -> None:
         self.table = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
-        self.calls = CallClock()
-        self._clocks = _SHARED_CLOCKS | {"held_s": self.calls.held_s, "cpu_s": self.calls.cpu_s}
+        # Its `solver_s` is the wall time in the solver's functions and handlers, or infinite if any call may block.
+        self.solver: Any = SimpleNamespace(solver_s=0.0)
+        self._clocks = vars(clock)
         self._first = float(rank == 0)
         self._stopped: tuple[float, tuple[float, ...]] | None = None  # when, and the table's words then
         self.cast_at = self.left_at = clock.now_s()  # when it entered its last ballot's reduction, and left it
@@ -178,7 +177,6 @@ class Sensor(Sums):
             began_s, began_cpu_s, self._waited_s, self._spun_s = outer
             self._began_s += began_s - from_s
             self._began_cpu_s += began_cpu_s - from_cpu_s
-            self._aside_until = clock.now_s()
 
     def end_monitors(self) -> None:
         """As `end`. Longer ballots would not shorten these waits, so they are not taken for drift."""
@@ -201,7 +199,7 @@ class Sensor(Sums):
         """For a collective. MPI spins while it waits."""
         self._waited_s += held_s
         self._spun_s += cpu_s
-        self.calls.waited_s += held_s - cpu_s
+        self._asleep_s += held_s - cpu_s
         met = self._met
         met.count += 1
         met.waited_s += held_s
@@ -255,7 +253,7 @@ class Sensor(Sums):
         spent_s, commanded_s = self._take_kinds(sharers), self._commanded_s
         self._excuse_a_stop()
         sharers *= self.slowness
-        self.calls.shares_python = clock.shares_python()
+        self._shares_python = clock.shares_python()
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s, commanded_s]

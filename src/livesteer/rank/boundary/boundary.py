@@ -91,7 +91,7 @@ class Boundary:
         gateways = len(opening.cluster.gateways) if opening.cluster else 0
 
         self._sensor: Sensor = comm.sensor
-        self._sensor.calls.solver = self._bindings
+        self._sensor.solver = self._bindings
         self.accounts = accounts = Accounts(opening.budget, self._sensor, publisher)
         self._rhythm = accounts.rhythm
         self._effects = ExtraWork()
