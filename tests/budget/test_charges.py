@@ -116,6 +116,17 @@ def test_they_are_charged_in_an_end_step_that_has_nothing_to_do(marsh):
     assert 0.85 * taken < charged < 1.05 * taken
 
 
+def test_what_agree_found_of_looking_ends_with_the_step_that_end_step_ends(marsh):
+    marsh.steering._boundary.accounts._lane = "boundary"
+    for _ in range(200):
+        marsh.advance()
+    for _ in range(8):
+        marsh.step += 1
+        marsh.steering.agree(0.5)  # It is for a step that the solver rejects.
+        marsh.steering.end_step(marsh.step, 0.0, float)
+        assert marsh.steering._boundary.looking.is_due
+
+
 def test_every_step_is_kept_while_steering_is_under_its_target(marsh):
     taken, _, kept = marsh.measure()
     assert taken < 0.04 and kept == 1

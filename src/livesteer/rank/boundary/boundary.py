@@ -9,9 +9,11 @@ has seen them. Newer commands then run *ahead*, in case all ranks turn out to ho
 They stand only if they have left every rank's proposal as it was, so the dt is right whether or not they do.
 
 Most boundaries have no commands, no declarations to compare and no accounts to show. They only note their step, and
-answer questions or keep a frame if that is due. The others are *full*. Where steps are too short to pay for a ballot
-each, some boundaries have none. A full one may stand in `apply`, while the run is paused (`pauses.py`). It then votes,
-applies and shows many times.
+answer questions or keep a frame if that is due. In `end_step` they go through `end_plainly`, as do those whose commands
+have all passed their vote. Each rank decides that for itself, so it must leave all that the ranks share just as `apply`
+and `publish` would. The other boundaries are *full*. Where steps are too short to pay for a ballot each, some
+boundaries have none. A full one may stand in `apply`, while the run is paused (`pauses.py`). It then votes, applies and
+shows many times.
 
 The sensor times every call. Those with nothing to do are timed by the wall clock alone, which is the cheapest.
 """
@@ -264,7 +266,6 @@ class Boundary:
         began = clock.now_s()
         looked = looking.work.end() if looking.has_asked else (0.0, 0.0)
         self._count_step()
-        looking.is_due = True
         if looking.has_asked:
             looking.note_apply()
         if situation.due.answers or situation.due.frame:
@@ -384,6 +385,7 @@ class Boundary:
         self._sensor.steps += 1
         self._situation.steps += 1
         self._reduces = self._agreed
+        self.looking.is_due = True
         self._agreed = self._voted = False
 
     def _end_showing(self) -> None:
