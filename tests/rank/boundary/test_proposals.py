@@ -25,6 +25,8 @@ def reduced(*proposed):
         ((1.0, math.nan, -math.inf), math.nan),
         (([1, -math.inf, 3], np.array([0.5, 2, math.nan])), [0.5, -math.inf, math.nan]),
         (([], []), []),
+        (([1.0, 4.0], [2.0, 3.0]), [1.0, 3.0]),
+        (([1.0, math.nan] * 100, [0.5, 3.0] * 100), [0.5, math.nan] * 100),
     ],
 )
 def test_every_rank_gets_the_least_of_each_number_and_nan_is_kept(proposed, least):

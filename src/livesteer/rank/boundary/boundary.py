@@ -136,15 +136,7 @@ class Boundary:
         elif self._skips:
             return self._agree_without_ballot(value, riders)
         voter.cast(value, step, self._commands.habits, self._objects.changed)
-        if not riders:
-            self._untimed.minimum(voter.votes)
-        elif seats := voter.seats.get(len(riders)) or voter.make_seats(len(riders)):
-            both, words, at = seats
-            words.pack_into(voter.memory, at, *riders)
-            self._untimed.minimum(both)
-            riders[:] = words.unpack_from(voter.memory, at)
-        else:
-            self._reduce(voter.votes, riders)
+        voter.carrier.reduce(self._untimed, voter.votes, riders)
         value = voter.count(True)
         self._voted = True
         if voter.eventful or self._may_fall_due or self._commanding:
@@ -418,16 +410,11 @@ class Boundary:
         """How many words the reduction of `end_step` has for entries."""
         return min(max(self._voter.ballot.frontier - self._ledger.applied, 0), COMMANDS_MAX)
 
-    def _reduce(self, votes: np.ndarray, riders: list[float]) -> None:
-        self._untimed.minimum(both := np.concatenate((votes, riders)))
-        votes[:] = both[: len(votes)]
-        riders[:] = both[len(votes) :].tolist()
-
     def _agree_without_ballot(self, value: float, riders: list[float] | None) -> float:
         began = clock.now_s()
         votes = self._voter.cast_short(value, began)
         self._sensor.add_quick(began)
-        self._reduce(votes, riders) if riders else self._untimed.minimum(votes)
+        self._voter.short_carrier.reduce(self._untimed, votes, riders)
         began = clock.now_s()
         value, overdue = self._voter.count_short()
         if overdue:  # Steps have grown longer, so the last frame is no longer fresh.

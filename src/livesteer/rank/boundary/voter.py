@@ -35,6 +35,7 @@ from livesteer.rank.boundary import carry, parting
 from livesteer.rank.boundary.accounts import Accounts
 from livesteer.rank.boundary.ballot import APPLIED_AT, Ballot
 from livesteer.rank.collectives.comm import Communicator, least_of
+from livesteer.rank.collectives.riders import Carrier
 from livesteer.rank.commands.commands import Commands
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
@@ -58,7 +59,6 @@ _LIKENESS_AT = _ACCOUNTS_AT + _ACCOUNTS.size
 _BALLOT_AT = _LIKENESS_AT + _LIKENESS.size
 
 _HABITS = 65536.0  # It is a float, so that a step that is a NumPy integer can't overflow.
-_RIDERS_MAX = 128  # So many words can follow the votes with no new array, which is slow to make with cold caches.
 _TAKE_AGAIN_S = 0.04
 _IN_STEP_SPAN_MAX = 4
 
@@ -74,9 +74,9 @@ class Voter(Votes):
 
     __slots__ = (
         *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger", "_likeness"),
-        *("_longest", "_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
+        *("_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
         *("_start", "_intake_at", "_met_at", "_noted", "_steps_left", "_take_at", "_words", "_writer"),
-        *("ballot", "compare_due", "memory", "parted", "seats", "settled", "under_way", "votes"),
+        *("ballot", "carrier", "compare_due", "parted", "settled", "short_carrier", "under_way", "votes"),
     )
 
     published: int  # The newest frame has this serial.
@@ -119,13 +119,12 @@ class Voter(Votes):
         # The votes, and a copy of this rank's last news with no topics.
         news_at = BALLOT_WORDS + 2 * gateways
         self._copy = bytearray(_BALLOT_AT + _BALLOT.size)
-        self.memory = bytearray(8 * (news_at + carry.WORDS_MAX + _RIDERS_MAX) + len(self._copy))
-        self._longest = np.frombuffer(self.memory)
-        self.votes = self._longest[: -carry.WORDS_MAX - _RIDERS_MAX]
-        self.seats: dict[int, tuple[np.ndarray, struct.Struct, int]] = {}  # See `make_seats`.
+        self.carrier = Carrier(news_at + len(self._copy) // 8 + carry.WORDS_MAX)
+        self.votes = self.carrier.words[: news_at + len(self._copy) // 8]
         self._words: Any = self.votes.data
         self._news: Any = self._words[news_at:].cast("B")
-        self._short_votes = np.zeros(_OVERDUE + 1)
+        self.short_carrier = Carrier(_OVERDUE + 1)
+        self._short_votes = self.short_carrier.words[: _OVERDUE + 1]
         self._short: Any = self._short_votes.data
         self._cast_have = self._batches = -1  # That copy was made with these values.
         self._relayed_at = self._intake_at = 0  # So many ballots had been cast at the last relay, and new entries.
@@ -175,16 +174,6 @@ class Voter(Votes):
         """Call it before commands run tentatively. Ranks that then differ until the vote must not be said to."""
         if self._called and not self._noted:
             self._noted = self._likeness.cast(self._parameters())
-
-    def make_seats(self, riders: int) -> tuple[np.ndarray, struct.Struct, int] | None:
-        """The votes with room for so many further words, and those words' format and place in `memory`."""
-        if riders <= _RIDERS_MAX:
-            self.seats[riders] = (
-                self._longest[: len(self.votes) + riders],
-                struct.Struct(f"{riders}d"),
-                self.votes.nbytes,
-            )
-        return self.seats.get(riders)
 
     def has_published(self, step: int) -> bool:
         return step == self._shown_step
@@ -387,10 +376,9 @@ class Voter(Votes):
             self._writer.floats[STEP_S] = step_s
             self._writer.sharers = self._accounts.sharers
         if (room := carry.room(step_s)) != len(self.ballot.carried):
-            self.votes = self._longest[: len(self._words) + room]
+            self.votes = self.carrier.words[: len(self._words) + room]
             self.ballot.carried = self.votes[len(self._words) :]
             self.ballot.carried[:] = inf
-            self.seats.clear()
 
     def _take_staged(self) -> None:
         if not self._writer or self._ledger.full or (now := clock.now_s()) < self._take_at:
