@@ -94,6 +94,7 @@ def test_it_can_be_read_when_the_run_has_ended_and_its_ranks_are_gone(tmp_path, 
             wait_until(lambda: not any(map(psutil.pid_exists, pids)))
         if way == "wait":
             assert wait_until_saved(cluster.connect) == []  # `livesteer run` does this, to report any loss.
+    assert not [it for it in ("agent0", "station0", "gateway0") if "may not be saved" in cluster.output(it)]
     argv = [*LIVESTEER, "run", "--dir", str(cluster.folder), "--resume", "--stay", "--", "true"]
     with subprocess.Popen(argv) as roles:
         try:

@@ -73,6 +73,7 @@ class Gateway:
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
         self._log_unread = log.is_unread
+        self._saved_attempt = 0  # The nodes were told that they hold nothing more of this one.
         self._histories = asyncio.Semaphore(2)  # Each history loads megabytes before its front can count them.
 
     async def start(self) -> None:
@@ -193,12 +194,14 @@ class Gateway:
         return self._track_copies.unsaved() | self.past.unsaved()
 
     async def _tell_unsaved(self, link: Link, request: tree.Unsaved) -> None:
-        """The log can know of the run's end before the nodes have been heard."""
+        """The log can know of the run's end before the nodes have been heard, and those may leave once all is saved."""
         run_state, unsaved = self.run_state, self.unsaved()
-        if run_state.dead:
+        if run_state.vitals.ended and not unsaved:
+            self._saved_attempt = run_state.attempt
+        elif run_state.dead:
             unsaved = {what: why for what, why in unsaved.items() if not why}
         elif not run_state.vitals.ended:
-            is_awaited = self.log.sealed and run_state.monitors.revision
+            is_awaited = self.log.sealed and run_state.monitors.revision and self._saved_attempt < self.log.attempt
             unsaved = {"the tracks and records": "the nodes have not been heard"} if is_awaited else {}
         link.send(tree.Unsaved(unsaved))
 

@@ -46,7 +46,9 @@ async def serve_until_saved(cluster: Cluster, expects_gateway: bool, ask_for_tim
             if not all([why for it in answers for why in it.values()]):
                 hopeful_at = asked_at
             if asked_at > min(hopeful_at + _ROLES_PATIENCE_S, began + _SERVING_S_MAX):
-                return logger.warning("%s may not be saved: %s", _ALL, answers or "no gateway answers")
+                if answers:
+                    return logger.warning("%s may not be saved: %s", _ALL, answers)
+                return logger.info("no gateway is left to say whether %s are saved", _ALL)
             await asyncio.sleep(_POLL_S * (1 + len(cluster.nodes) / 100))  # A thousand agents may be asking.
 
 

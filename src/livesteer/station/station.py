@@ -76,7 +76,8 @@ class Station:
 
     @property
     def catalogue(self) -> Catalogue:
-        return self._children.catalogue
+        """It is empty once every agent has gone."""
+        return self._children.catalogue if self._children.by_name else Catalogue()
 
     def roster_changed(self, child: Child) -> None:
         if child.link.closed:
