@@ -232,11 +232,11 @@ class Flights:
 
     def _news(self, tally: Tally) -> None:
         """While other ranks are still to answer, only a query that is proved, wrong or very large needs a look."""
-        is_early = not tally.missed and self._run_state.heard & ~(tally.answered | tally.skipped)
-        answers = tally.answers
+        is_early = not tally.slow and self._run_state.heard & ~(tally.answered | tally.skipped | tally.missed)
+        answers, waiting = tally.answers, len(tally.flights)
         now = tally.heard_at or tally.sent_at
         for flight in tally.flights.copy():
-            if is_early and len(flight.items) == 1:
+            if is_early and len(flight.items) == 1 and not (tally.lost and flight.state is STRANDED):
                 item = flight.items[0]
                 answer = answers[item.number]
                 needed = item.plan.needed
@@ -245,7 +245,8 @@ class Flights:
                 if (needed is None or answer.area < needed) and answer.size < _LARGE_BYTES and not answer.error:
                     continue
             self._settle(flight, tally, now)
-        self._owner.pump()
+        if len(tally.flights) < waiting:
+            self._owner.pump()
 
     def _fate(self, flight: Flight, tally: Tally, now: float) -> Fate:
         """Raises a node's error."""
