@@ -57,6 +57,35 @@ Steps came at 0.4 to 11 a second, and the part of each figure that is spent on f
   26 kB a frame. A roster carried every declaration, and was sent whole whenever one node's stall flag changed, which a
   slow step does on all nodes. Commit 097d7e8 slimmed them; the crowd has not been run again since.
 
+## Pushing 1,000 nodes
+
+The question was what a station and a gateway spend at this count, and what breaks first. These runs had eight cores and about 60 GB, so they have 1,000 or 1,536 ranks, not 4,096.
+Every process was short of a core and had cold caches, so the CPU times are upper bounds. Each row is one run of 20 s.
+
+| Ranks; patches | Lane | Queries a second | Step, s | Gateways | CPU ms/s: agent, station, gateway | Messages/s: the same three | Not served |
+|---|---|---|---|---|---|---|---|
+| 1,000; 250,000 | Boundary | None | 0.67 | 3 | 0.8, 7, 25 | 1.5, 51, 82 | |
+| The same | | 400 | 2.2 | 3 | 2.2, 29, 429 | 19, 620, 590 | 50% |
+| The same, with the first change below | | 400 | 1.8 | 3 | 1.5, 25, 351 | 23, 740, 810 | 10% |
+| 1,536; 2 million | Frames | 100 | 5 | 1 | 2.8, 29, 189 | 17, 570, 1,290 | 8.6% |
+| The same, with the second | | 100 | 5 | 1 | 2.9, 27, 149 | 15, 530, 1,470 | 1.0% |
+
+In the last run all 2,081 answers equalled the replay, and the machine lost 57 GB. An agent had 35 MB of its own, a station 51 and the gateway 61.
+**A station is far from its limit,** at 3% of a core, or 1.4 ms for each node and step. Every agent receives every question for the ranks, which is 90 kB a second at 400 queries.
+
+**The gateway broke first.** Once one node had missed a batch, each further message of answers made it judge every query of that batch again, which was 40% of its time.
+It now does that only when the last node has answered. A message cost it 0.73 ms before, and 0.43 after.
+
+What is left grows as messages times open questions, since a node has a record for each question even if it holds none of the region. A station merges only the answers that come within 4 ms.
+Here they came over a second, so nearly every node's went up alone. On 1,000 machines I expect about 250 messages a step, and a tenth of a core. If a real gateway's profile shows `Tallies.take`, have stations hold answers for longer.
+
+**Agents kept changing station.** They dialled 3,521 times in 20 s, and in another run 1,116 left a "slow" station. A lag counts as slow from 40 ms, and on this machine every process waits longer than that for a core, so a probe often found a luckier one.
+Each move sends a roster to every gateway, and makes queries that need that node start again. One maximum of the whole domain took 18 s, probably for that reason.
+A crowd already has longer heartbeats, so **the threshold is now at least a fifth of the heartbeat.** That changes nothing at the default, and left 145 dials.
+My first rule, never to blame a Unix socket, did nothing, because starved stations admit to the lag. On real hosts that lose much time, such moves can still happen, and get twice as rare each time.
+
+With a track, all 1,035 roles [asked the gateways](launch-ending.md#every-role-waits-for-the-last-maps) and ended in 3.9 s. A killed station, agent and gateway each answered a maximum again within 3.5 s, which is a few of these steps.
+
 ## The soak
 
 `python -m bench soak` on 3 cores, at commit 929c39e: 30.5 minutes, 264,181 answers and 34,061 commands, with new

@@ -84,7 +84,11 @@ The host also slowed during those runs, and I could not separate the two causes.
 
 On Noisy no agent moved between faults. After a cell had thawed, its agents left their station as slow, and stayed away for 23 s.
 
+With the window that counts received answers, the same faults ran once more on quiet cores, with four nodes, links of 300 MB/s, steps of 238 ms and a budget of 15%, so that it refused nothing.
+**None of the eight kills and freezes of a gateway, station, agent or cell made another query slow or stale.** The slowest took 930 ms, the slowest ack 84 and the slowest confirmation 542.
+A node that was frozen with its ranks stopped the solver for 3 s, and two replies were stale after it.
+
 ## The crowd's 320 "redials"
 
 No link had broken. The benchmark gave all dials since the start as those of one phase. Tracing each dial of 160 nodes on three cores showed 173 at the start, the stations' included, and 36 under load.
-All 36 were probes: a starved station admitted to a lag of 0.6 s, so its agents asked another for its own, and stayed. Such probes get twice as rare each time. The benchmark now counts each phase's dials.
+All 36 were probes: a starved station admitted to a lag of 0.6 s, so its agents asked another for its own, and stayed. Such probes get twice as rare each time. The benchmark now counts each phase's dials, and [a crowd's agents are more patient](crowd.md#pushing-1000-nodes).

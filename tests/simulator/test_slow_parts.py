@@ -9,6 +9,7 @@ from typing import Any
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from livesteer.client.gateways import Gateways
 from livesteer.rank.boundary.accounts import Accounts
@@ -165,6 +166,17 @@ def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
         site.world.run(30)
         assert site.moves.pop("agent2", 0) <= 6 * (fault is pauses)
         assert not site.moves and not site.client_moves()
+
+
+@pytest.mark.parametrize("is_patient", [False, True])
+def test_agents_of_a_patient_cluster_try_no_other_station_for_a_small_lag(is_patient):
+    with running(20) as site:
+        uplink = site.world.roles["agent2"]._uplink
+        uplink._cluster = replace(uplink._cluster, heartbeat_s=2.0, silence_s=7.0) if is_patient else uplink._cluster
+        dials = uplink.dials
+        distance(site.world, "node2")
+        site.world.run(8)
+        assert uplink.lag_s > 0.05 and (uplink.dials == dials) == is_patient
 
 
 @pytest.mark.parametrize(

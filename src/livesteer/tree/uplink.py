@@ -166,13 +166,14 @@ class Uplink:
     def _take_stamp(self, link: Link, stamp: tree.Stamp, now: float) -> None:
         link.received_messages -= 1  # It rode with another.
         delays.answer(link, stamp, self._timings)
-        was_slow = self.lag_s > lags.SLOW_S
+        slow_s = max(lags.SLOW_S, self._cluster.heartbeat_s / 5)  # In a crowd on one machine, every parent lags.
+        was_slow = self.lag_s > slow_s
         self.lag_s = stamp.link_s + stamp.lag_s
         self._parent_admits = stamp.lag_s > self.lag_s / 4
         if now > self._compare_at + 2 * _COMPARE_S_MAX:
             self._compare_s = _COMPARE_S_MIN
             self._home_s = _HOME_RETRY_S
-        if self.lag_s <= lags.SLOW_S or len(self._addresses) == 1 or self._compare_due:
+        if self.lag_s <= slow_s or len(self._addresses) == 1 or self._compare_due:
             return
         if not was_slow:
             wait_s = delays.SKEW_S + _SPREAD_S * zlib.crc32(self._name.encode()) / 2**32
