@@ -29,9 +29,10 @@ PUBLIC = {
         "livesteer:connect": "",
         "livesteer.client.blocking:Run": "objects status set_budget query_all command_all schedule schedules cancel "
         "history outcome record series recorded alarm alarms tracked orders forget pause advance proceed "
-        "save checkpoints kept",
+        "save checkpoints branch kept",
         "livesteer.client.blocking:Object": "query subscribe command define track tracked kept follow tiles gather "
         "stream",
+        "livesteer:WhatIf": "start",
         "livesteer.client.blocking:Ticket": "index wait settle withdraw",
         "livesteer.client.reply:Reply": "mask to_xarray save contours",
         "livesteer.client.kept:Kept": "query",

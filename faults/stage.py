@@ -25,6 +25,7 @@ from bench.workload import Grid
 from faults.clients import PATIENT_S, Crowd
 from faults.network import Network
 from faults.record import Attempt, Read, Sent, Trial
+from faults.taking_over import take_over
 from livesteer.launch import LocalCluster, Pins
 from livesteer.log import export_run, read_script
 from livesteer.log.etcd_client import connect as connect_etcd
@@ -105,14 +106,8 @@ class Stage:
         named = (word for name, value in options.items() for word in (flag(name), str(value)))
         return ["--witness", *_FRAMES[setting.memory], *named]
 
-    def launch(self, ranks: int, resume: bool = False, skip: Sequence[int] = ()) -> None:
-        words = [word for index in skip for word in ("--skip-command", str(index))]
-        with patch.dict(os.environ, self.revisions() if resume else {}):
-            self.cluster.start_saltmarsh([*self.saltmarsh_options(), *words], ranks=ranks, resume=resume)
-
-    def revisions(self) -> dict[str, str]:
-        """A skip may change what becomes of later commands, and of waiting schedules. Otherwise nothing may change."""
-        return {"LIVESTEER_REVISE": "1-200000"} if self.trial.skipped else {}
+    def launch(self, ranks: int, resume: bool = False) -> None:
+        self.cluster.start_saltmarsh(self.saltmarsh_options(), ranks=ranks, resume=resume)
 
     def connect(self, gateway: int | None = None, timeout: float = 2.0) -> Any:
         urls = self.urls if gateway is None else self.urls[gateway]
@@ -192,7 +187,9 @@ class Stage:
     def resume(self, ranks: int, skip: Sequence[int]) -> None:
         self.trial.skipped += skip
         self.trial.attempts.append(Attempt(ranks, list(self.trial.skipped)))
-        self.launch(ranks, True, skip)
+        if skip:  # Later commands may then end differently. Otherwise nothing may change.
+            take_over(self.cluster, skip)
+        self.launch(ranks, True)
 
     def end_run(self) -> None:
         """While the load goes on."""

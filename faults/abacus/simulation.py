@@ -165,7 +165,6 @@ def _save(abacus: Abacus, steering: livesteer.Steering, path: Path) -> None:
 @click.option("--step-s", default=STEP_S)
 @click.option("--stride", default=1, help="The steps from one boundary to the next.")
 @click.option("--last/--no-last", default=True, help="Whether `apply` is told of the last step.")
-@click.option("--skip", type=int, multiple=True)
 def main(
     folder: Path,
     memory: str,
@@ -174,14 +173,13 @@ def main(
     step_s: float,
     stride: int,
     last: bool,
-    skip: tuple[int, ...],
 ) -> None:
     comm, stops, checkpoint = MPI.COMM_WORLD, [], folder / "checkpoint"
     signal.signal(signal.SIGTERM, lambda *_: stops.append(True))
     step, loads, state = 0, {name: np.zeros(len(shapes.cells(name, 0).x)) for name in NAMES}, None
     if checkpoint.exists():
         step, loads, state = pickle.loads(checkpoint.read_bytes())
-    steering = livesteer.attach(comm, resume=state, skip=skip)
+    steering = livesteer.attach(comm, resume=state)
     abacus, random, going = Abacus(comm, steering, memory, step, loads), Random(comm.rank), True
     trace = (folder / f"trace-{steering.attempt}-{comm.rank}").open("w", buffering=1)
     steps = (folder / "steps").open("a", buffering=1)

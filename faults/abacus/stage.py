@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -28,7 +27,7 @@ def _mark(command: Command) -> float:
 class AbacusStage(Stage):
     MESH, CLIENTS = "plate", "faults.abacus.clients"
 
-    def launch(self, ranks: int, resume: bool = False, skip: Sequence[int] = ()) -> None:
+    def launch(self, ranks: int, resume: bool = False) -> None:
         argv = [sys.executable, "-m", "mpi4py", "-m", "faults.abacus.simulation", self.folder]
         argv += ["--memory", self.setting.memory, "--agree" if self.setting.agree else "--no-agree"]
         argv += [f"--stride={self.setting.stride}", "--last" if self.setting.names_last else "--no-last"]
@@ -36,8 +35,7 @@ class AbacusStage(Stage):
         argv += [f"--step-s={self.setting.step_s}"] if self.setting.step_s else []
         path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
         env = {"PYTHONPATH": path, "MPIR_CVAR_ENABLE_HEAVY_YIELD": "1"}  # ranks that share a core must not spin
-        env |= self.revisions() if resume else {}
-        self.cluster.start_command([*argv, *(f"--skip={index}" for index in skip)], env=env, ranks=ranks)
+        self.cluster.start_command(argv, env=env, ranks=ranks)
 
     def history(self) -> list[Logged]:
         records = self.records()

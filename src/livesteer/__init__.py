@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from livesteer import aio
     from livesteer.client import connect
     from livesteer.ended import open as open
+    from livesteer.launch.what_if import WhatIf
     from livesteer.model.region import Point, Region
     from livesteer.model.spec import Field, Param
     from livesteer.model.view import View
@@ -33,6 +34,7 @@ if TYPE_CHECKING:
 _HOMES = {
     "connect": "client",
     "open": "ended",  # It is not in `__all__`, where it would hide the built-in.
+    "WhatIf": "launch.what_if",
     "Point": "model.region",
     "Region": "model.region",
     "Field": "model.spec",
@@ -66,6 +68,7 @@ __all__ = [
     "Unstructured",
     "UsageError",
     "View",
+    "WhatIf",
     "aio",
     "attach",
     "connect",

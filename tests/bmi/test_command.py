@@ -3,6 +3,7 @@
 import os
 import pickle
 import subprocess
+import sys
 from contextlib import contextmanager, suppress
 
 import numpy as np
@@ -264,3 +265,19 @@ def test_a_group_is_taken_back_in_a_pause_in_which_a_value_was_refused(tmp_path)
         outcome = run.command_all(group).wait()
         run.proceed().wait()
         assert (outcome.status, outcome.undone, run["grid3_faces"].max("stage").value) == ("failed", True, 10)
+
+
+def test_a_branch_loads_the_saved_model_and_equals_its_parent(tmp_path):
+    model, depth = (
+        ["landlab.bmi.components:OverlandFlowBMI", ROOT / "examples/landlab/storm.yaml"],
+        "surface_water__depth",
+    )
+    with steered(tmp_path, "--updates", "2", *model) as run:
+        saved = run.save().wait(30)
+        run["grid0"].add(depth, 0.5, region=(95, 195, 125, 215)).wait()
+        seen = wait_until(lambda: (it := run["grid0"].window(depth, shape=(40, 60))).step > saved.step + 20 and it)
+        what_if = run.branch(tmp_path / "back", until_step=seen.step)
+    assert what_if.checkpoint_step == saved.step
+    with what_if.start([sys.executable, "-m", "livesteer.bmi", *model], timeout=60) as other:
+        again = other["grid0"].window(depth, shape=(40, 60))
+    assert (again.step, again.time) == (seen.step, seen.time) and np.array_equal(again.value, seen.value)

@@ -7,6 +7,7 @@ import sys
 import pytest
 from playwright.sync_api import expect
 
+from faults.taking_over import take_over
 from livesteer.front import tokens
 from tests.console.support import SALTMARSH, Console
 from tests.support import SOLVERS
@@ -28,6 +29,7 @@ def test_history_shows_an_action_that_a_resume_has_revised(start_cluster, tmp_pa
         page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
         until(lambda: action_is("applied"), "the action")
         cluster.kill("simulation")
+        take_over(cluster, [1])
         cluster.start_command(command)
         until(lambda: action_is("rejected"), "the action to be repeated")
         if tab == "reloaded":

@@ -299,7 +299,7 @@ def test_a_station_that_was_frozen_does_not_vouch_alone(site):
 
 def test_a_successor_in_a_copy_needs_no_station_to_go_on_and_the_first_folder_stays_refused(site):
     def begins():
-        cluster, begin = load_cluster(copy), [tree.Call(), tree.Begin("nonce", None, [], 0)]
+        cluster, begin = load_cluster(copy), [tree.Call(), tree.Begin("nonce", None, 0)]
         decoder = codec.decoder(tree.Verdict | tree.Beat)
         answer = link.exchange(cluster.gateways[0].tree, begin, decoder, 60, secure.run_keys(cluster))
         return isinstance(answer, tree.Granted)

@@ -70,3 +70,8 @@ async def check_log(log: CommandLog, senders: Sequence[Sender]) -> None:
         assert sender.acks == sorted(sender.acks)
         for seq, index in enumerate(sender.acks, 1):
             assert entries[index - 1].body == command(sender.name, seq).body
+
+
+async def skip(log, *indices):
+    """As a branch does."""
+    await log._enqueue(lambda draft: draft.skip(set(indices), ()))

@@ -97,7 +97,7 @@ async def test_many_large_outcomes_are_saved(log):
 async def test_an_old_attempt_can_neither_save_nor_seal(log, reopen):
     lagging = await reopen()
     await fill(log, 1)
-    assert await log.begin_attempt("n", None, []) == 2
+    assert await log.begin_attempt("n", None) == 2
     for late in (lagging.save_outcomes(1, [Outcome(1, 5)]), lagging.seal(1)):
         with pytest.raises(BadRequest, match="attempt 1"):
             await late

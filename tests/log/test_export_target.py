@@ -12,7 +12,10 @@ import msgspec
 import pytest
 
 from livesteer.log import export_run, log_path, restoring
+from livesteer.log.command_log import CommandLog
+from livesteer.log.records import Control
 from livesteer.log.script import WholeLog
+from livesteer.log.sqlite import SqliteStore
 from livesteer.model.cluster import FILE_NAME, Branch
 from livesteer.model.errors import UsageError
 from livesteer.past.backups import add_past, unpack_shares
@@ -37,7 +40,13 @@ async def test_an_export_does_not_replace_a_backup_that_has_more_tables(run, tmp
 async def test_a_branch_is_another_run(run, tmp_path):
     await export_run(tmp_path / "folder", copy := tmp_path / "away/copy")
     (data := tmp_path / "twig/runs/twig/gateway0").mkdir(parents=True)
-    seed = await restoring.make_seed(copy, tmp_path / "twig", None, 0, "twig")
+
+    async def begin(path):
+        log = await CommandLog.open(SqliteStore(path, "run"), "run")
+        await log._enqueue(lambda draft: setattr(draft, "control", Control(branch="twig")))
+        await log.close()
+
+    seed = await restoring.make_seed(copy, tmp_path / "twig", None, 0, begin)
     twig = msgspec.structs.replace(run[0], run_id="twig", restore=seed.restore, branch=Branch("run"))
     (tmp_path / "twig" / FILE_NAME).write_bytes(msgspec.json.encode(twig))
     restoring.plant_file(tmp_path / "twig", twig, log_path(twig, data))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from livesteer.model.entries import Outcome, Progress
 from livesteer.model.errors import BadRequest
-from tests.log.helpers import fill
+from tests.log.helpers import fill, skip
 
 
 def ran(index: int, step: int) -> Outcome:
@@ -23,19 +23,19 @@ async def test_a_checkpoint_is_refused_for_a_move_that_is_older_than_what_it_lis
     await fill(log, 2)
     await log.save_outcomes(1, [Outcome(1, 100, closing=True), Outcome(2, 150)])
     before_closing, late = await holding(log, 100, 0), await holding(log, 200, 2, [Outcome(2, 150)])
-    await log.begin_attempt("a", late, [])
-    await log.begin_attempt("b", before_closing, [])
+    await log.begin_attempt("a", late)
+    await log.begin_attempt("b", before_closing)
     with pytest.raises(BadRequest, match="attempt 3 has since changed the step or the outcome of command 1"):
-        await log.begin_attempt("c", late, [])
-    assert await log.begin_attempt("d", replace(late, attempt=3), []) == 4
+        await log.begin_attempt("c", late)
+    assert await log.begin_attempt("d", replace(late, attempt=3)) == 4
 
 
 async def test_a_start_that_is_given_up_leaves_finished_actions_as_they_were(log):
     await fill(log, 2, [10, 10])
     await log.save_outcomes(1, [ran(1, 20), replace(ran(2, 15), status="cancelled")])
     newest = await holding(log, 30, 2)
-    await log.begin_attempt("mistake", None, [])
-    await log.begin_attempt("right", newest, [])
+    await log.begin_attempt("mistake", None)
+    await log.begin_attempt("right", newest)
     assert not log.scheduled and [log.action_of(index).status for index in (1, 2)] == ["applied", "cancelled"]
 
 
@@ -56,12 +56,12 @@ async def test_a_skip_reaches_an_action_that_the_state_has_dropped(log, monkeypa
     await fill(log, 8, [10] * 8)
     for index in range(1, 9):
         await log.save_outcomes(1, [ran(index, 20 + index)])
-    await log.save_outcomes(await log.begin_attempt("again", None, [1, 8]), [Outcome(8, 10, "skipped", revised=True)])
+    await skip(log, 1, 8)
     assert [it.status for _, it in sorted((await log.actions([1, 2, 8])).items())] == ["skipped", "applied", "skipped"]
 
 
 async def test_a_checkpoint_may_bring_thousands_of_long_errors(log):
     await fill(log, 3000)
     outcomes = [Outcome(index, 5, "rejected", error="x" * 1000) for index in range(1, 3001)]
-    await log.begin_attempt("n", await holding(log, 5, 3000, outcomes), [])
+    await log.begin_attempt("n", await holding(log, 5, 3000, outcomes))
     assert {it.status for it in await log.outcomes(0, 3000)} == {"rejected"} and log.saved == 3000

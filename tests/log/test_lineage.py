@@ -28,7 +28,7 @@ def restored(control: Control, commands: list[int]) -> Draft:
 
 def go_on(draft: Draft, control: Control, commands: list[int]) -> None:
     progress = Progress("run", 9, len(commands), b"", lineage=control.lineage)
-    resume._catch_up_with(draft, resume.Past("run", b"", [], []), progress)
+    resume._catch_up_with(draft, resume.Past("run", b"", []), progress)
 
 
 EPOCHS = count(1)
@@ -62,7 +62,7 @@ def test_a_branch_is_another_run(ours, theirs):
 @pytest.mark.parametrize("branch", ["", "twig"])
 def test_a_restored_log_takes_over_only_its_own_runs_skips(branch):
     progress = Progress("run", 9, 2, b"", skipped=[1], lineage=Control(branch=branch).lineage)
-    resume._catch_up_with(draft := restored(Control(), [1, 2]), resume.Past("run", b"", [], []), progress)
+    resume._catch_up_with(draft := restored(Control(), [1, 2]), resume.Past("run", b"", []), progress)
     assert draft.control.skipped == (set() if branch else {1})
 
 

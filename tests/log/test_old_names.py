@@ -36,18 +36,18 @@ async def code_for_the_third(log: CommandLog) -> str:
 async def test_a_command_that_the_resumed_run_lacks_may_be_sent_again_and_no_checkpoint_brings_it_back(restored):
     log, own, later = restored
     assert await code_for_the_third(log) == "unavailable"
-    await log.begin_attempt("second", own, [])
+    await log.begin_attempt("second", own)
     assert await code_for_the_third(log) == "unlogged"
     with pytest.raises(BadRequest):
-        await log.begin_attempt("third", later, [])
+        await log.begin_attempt("third", later)
 
 
 async def test_a_command_that_a_newer_checkpoint_may_hold_stays_in_doubt(restored):
     log, _, later = restored
-    await log.begin_attempt("second", later, [])
+    await log.begin_attempt("second", later)
     assert await code_for_the_third(log) == "forgotten"
     await log.begin_epoch(2)
-    await log.begin_attempt("third", later, [])
+    await log.begin_attempt("third", later)
     assert await code_for_the_third(log) == "forgotten"
 
 
@@ -57,7 +57,7 @@ async def test_a_name_that_was_taken_while_the_log_was_empty_is_old_too(restored
     first = command("early", 1, born=empty.birth)
     assert await empty.submit(first) == 1
     await empty.close()
-    await log.begin_attempt("second", later, [])
+    await log.begin_attempt("second", later)
     with pytest.raises(Unavailable) as raised:
         await log.submit(first)
     assert raised.value.code == "forgotten"
@@ -69,7 +69,7 @@ async def test_going_back_behind_a_restore_drops_all_that_was_acked_or_renamed_s
     await fill(first, 1, [1])
     await fill(log, 3, [1, 2, 7])
     await log.begin_epoch(2, [await first.begin_epoch(1)])
-    await log.begin_attempt("third", None, [])
+    await log.begin_attempt("third", None)
     assert log.has_lost(first.epoch, 2) and not log.has_lost(0, 3) and not log.has_lost(log.epoch, 4)
     with pytest.raises(Unavailable) as raised:
         await log.submit(command("renamed", 1, born=first.birth))

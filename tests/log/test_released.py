@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import json
 import re
+import subprocess
 import sys
 import tarfile
 from collections import defaultdict
@@ -87,6 +88,15 @@ def accepting(monkeypatch):
     monkeypatch.setenv("LIVESTEER_REVISE", "5,14,16")
 
 
+def take_over(saved: Path) -> None:
+    """The branch is then moved to where the run was."""
+    subprocess.run(
+        ["livesteer", "branch", "new", "--dir", adopted(saved / "run"), "--take-over"], cwd=saved, check=True
+    )
+    (saved / "run").rename(saved / "parent")
+    (saved / "new").rename(saved / "run")
+
+
 def replay_to(last: dict, log: Path, checkpoint: dict | None = None) -> None:
     replayed = strided.Solver(checkpoint, replay=log)
     while replayed.advance() < last["step"]:
@@ -133,7 +143,7 @@ def test_a_run_of_format_2_resumes_with_its_whole_history(tmp_path, start_cluste
     saved = unpack("format2.tar.gz", tmp_path) / name
     history, last = read(saved / "history.json"), read(saved / "closed3.json")
     if checkpoint == "middle1.json":  # From the later ones, nothing has to be repeated.
-        monkeypatch.setenv("LIVESTEER_REVISE", "5,14,16")
+        take_over(saved)
     assert {it[2] for it in history} == {"applied", "rejected", "failed", "skipped", "cancelled", "scheduled"}
     if (name, checkpoint) == ("whole", "published3.json") or name == "spoilt":
         history[-1][3] += strided.STRIDE  # closing applied it
@@ -201,7 +211,7 @@ def test_a_run_of_format_3_resumes_with_its_whole_history(tmp_path, start_cluste
     if checkpoint == "published3.json":  # It lacks what closing applied, so that moves to the next step.
         history[-1][3:6] = last["step"] + 1, True, True
     if checkpoint == "middle1.json":  # It must pass that closing.
-        monkeypatch.setenv("LIVESTEER_REVISE", "16")
+        take_over(saved)
     command = [sys.executable, varied.__file__, saved, checkpoint]
     cluster = start_cluster(adopted(saved / "run"), nodes=1, ranks=1, command=command, resume=True, budget=1.0)
     with cluster.connect() as run:

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-import re
 import shutil
 
 import livesteer
+from faults.taking_over import branch_record
 from livesteer.log import CommandLog
+from livesteer.log.branch import Wish, check, cut
 from livesteer.log.memory import MemoryStore
 from livesteer.log.script import WholeLog
 from tests.past.test_records import do
@@ -76,9 +77,19 @@ def leave_only_gateways(world):
     world.run(2.5)
 
 
-def branch(world, skip):
+def branch(world, skip=(), **wished):
     """Ends the job, and makes the log a branch's."""
-    _start_afresh(world, lambda log: log.begin_branch("what-if", skip))
+
+    async def begin(_):
+        run_id, wish = world.cluster.run_id, Wish(skip, **wished)
+        last = (past := WholeLog(run_id, world.disk.records).past()).last(wish)
+        check(past, wish)
+        world.disk.records[:], world.disk.snapshot = cut(world.disk.records, run_id, last), None
+        world.disk.records.append(
+            branch_record(WholeLog(run_id, world.disk.records), wish, f"what-if{len(world.jobs)}")
+        )
+
+    _start_afresh(world, begin)
 
 
 def restore(world, position):
@@ -108,16 +119,7 @@ def _start_afresh(world, change, position=None):
         world.start(name)
 
 
-def in_doubt(world, skip):
-    """The firings that the refusal of a resume with these skips would name."""
-    try:
-        WholeLog(world.cluster.run_id, world.disk.records).replay(None, skip, keep=())
-    except livesteer.UsageError as error:
-        return tuple(map(int, re.search(r"keep=\[(.*)\]", str(error))[1].split(",")))
-    return ()
-
-
-def resume(world, checkpoint, ranks=0, skip=(), keep=()):
-    world.launch(checkpoint, ranks, skip=skip, revise=range(1, 1000), keep=keep)
+def resume(world, checkpoint, ranks=0, skip=(), revise=()):
+    world.launch(checkpoint, ranks, skip=skip, revise=revise)
     world.until(world.is_whole, "no resume", 60)
     return world.user(f"user{len(world.users)}").ready()

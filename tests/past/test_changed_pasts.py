@@ -1,7 +1,7 @@
 """Alarms through random resumes, skips, branches, restores and outages, against the pond's closed form.
 
-An alarm acts once if the pond passes its limit while it is in force, and otherwise never. The only exceptions are those
-that the user names: a firing that is kept applies where it had, and one that is skipped alone stays out.
+An alarm acts once if the pond passes its limit while it is in force, and otherwise never. The only exception is one
+that the user names: a firing that is skipped alone stays out.
 `PAST_SEEDS=300` runs more.
 """
 
@@ -14,7 +14,7 @@ from random import Random
 import pytest
 
 from tests.past import ponds
-from tests.past.ponds import DEPTH, POND, branch, in_doubt, pour, reach, restore, resume, water
+from tests.past.ponds import DEPTH, POND, branch, pour, reach, restore, resume, water
 from tests.past.test_records import alarms, do, start
 from tests.simulator.world import World
 
@@ -24,7 +24,6 @@ PROMPT_STEPS = 10  # as the manual has it
 class Story:
     def __init__(self, world, random):
         self.world, self.random, self.user = world, random, start(world)
-        self.kept = set()  # firings
         self.left_out = {}  # for an alarm whose firing was skipped alone, that firing's step
         self.excused = set()  # firings that may be late, since they were logged in an attempt with an outage
         self.backup = None
@@ -72,14 +71,11 @@ class Story:
         assert steps_of(before) <= steps_of(self.firings())
 
     def skip(self):
-        before, skip = self.firings(), self.some_commands()
+        before, skip = self.firings(), self.noted(self.some_commands())
+        first = min([it.outcome.step for it in self.history() if it.index in skip])
         self.world.job.kill()
-        doubted = in_doubt(self.world, skip)
-        keep = {it for it in doubted if self.random.random() < 0.5}
-        self.kept |= keep
-        skip = self.noted([*skip, *sorted(set(doubted) - keep)])
-        self.repeat(None, skip=skip, keep=keep)
-        standing = [it for it in before if it.index not in skip and it.command.args["order"] not in skip]
+        self.repeat(None, skip=skip)
+        standing = [it for it in before if it.outcome.step < first and it.command.args["order"] not in skip]
         assert steps_of(standing) <= steps_of(self.firings())
 
     def branch(self):
@@ -132,8 +128,6 @@ class Story:
             end = ends.get(name, len(depths))
             due = next((it for it in range(alarm.outcome.step, end) if depths[it] > limit), None)
             own = [it for it in ran if it.command.args.get("order") == alarm.index]
-            if own and own[0].index in self.kept:
-                due = own[0].command.args["step"]
             steps = [it.command.args["step"] for it in own]
             if due is None or due <= self.left_out.get(alarm.index, -1):
                 assert not steps, name

@@ -28,7 +28,6 @@ class Day:
         self.has_lost_an_agent = self.has_had_an_outage = False
         self.has_been_short = False
         self.furthest = 0
-        self.kept = {}  # what each alarm had seen when a resume kept its firing
         do(self.user, "record", "quay", *DEPTH)
 
     def history(self):
@@ -72,22 +71,7 @@ class Day:
         self.world.job.kill()
         self.has_had_an_outage = True
         self.world.run(1.5)
-        skip = self._some_pouring()
-        self._go_on(None, (*skip, *ponds.in_doubt(self.world, skip)))
-
-    def keep(self):
-        """A skip that keeps some of the firings in doubt, and at least the first."""
-        self.world.job.kill()
-        self.has_had_an_outage = True
-        self.world.run(1.5)
-        skip = self._some_pouring()
-        firings, before, listed = ponds.in_doubt(self.world, skip), self.history(), alarms(self.user)
-        keep = [it for it in firings if it == firings[0] or self.random.random() < 0.5]
-        self.kept |= {it.name: (it.index, it.step, it.value) for it in listed if it.index in keep}
-        self._go_on(None, (*skip, *[it for it in firings if it not in keep]), keep)
-        after = self.history()
-        for old, new in [(before[it - 1].outcome, after[it - 1].outcome) for it in keep]:
-            assert old is None or (new.status, new.step) == (old.status, old.step)
+        self._go_on(None, self._some_pouring())
 
     def resume(self):
         world = self.world
@@ -105,9 +89,9 @@ class Day:
         poured = [it.index for it in self.history() if it.command.name == "all" and "alarm" not in it.command.args]
         return self.random.sample(poured, min(len(poured), 1))
 
-    def _go_on(self, checkpoint, skip=(), keep=()):
+    def _go_on(self, checkpoint, skip=()):
         self.furthest = max(self.furthest, self.world.job.step)
-        self.user = resume(self.world, checkpoint, self.random.randint(3, 5), skip, keep)
+        self.user = resume(self.world, checkpoint, self.random.randint(3, 5), skip)
         reach(self.world, self.furthest + 3)
 
     def live(self, deeds):
@@ -145,9 +129,6 @@ class Day:
                 assert series.values.tolist() == [depths[it] for it in series.steps]
                 assert self.has_lost_an_agent or self.has_been_short or not lacking
         for alarm in alarms(user):
-            if self.kept.get(alarm.name) == (alarm.index, alarm.step, alarm.value):
-                assert "before a skip" in alarm.problem
-                continue
             [armed] = [it.step for it in orders if it.name == alarm.name]
             due = next((it for it in range(armed, last + 1) if depths[it] > alarm.above), last + 1)
             assert due <= (alarm.step if alarm.fired else last + 1) <= due + alarm.steps_missed
@@ -174,12 +155,11 @@ def test_every_number_of_a_day_is_right_or_is_marked_as_lacking(seed, is_harder)
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("DAY_SEEDS", "8"))))
-def test_so_is_every_number_of_a_day_that_keeps_firings(seed):
+def test_so_is_every_number_of_a_day_that_skips_after_firings(seed):
     random = Random(seed)
     with World(replace(POND, gateways=random.choice((1, 1, 3)), lane=random.choice(("", "boundary"))), seed) as world:
         day = Day(world, random)
         day.arm()
         world.until(lambda: ponds.water(world.job) and not world.job.ranks[0].pond["inflow"], "no action", 60)
-        deeds = [day.pour, day.arm, day.arm, day.lose_a_role, day.resume, day.branch, day.skip, day.keep, day.keep]
-        day.live([day.keep, *random.choices(deeds, k=6)])
-        assert day.kept
+        deeds = [day.pour, day.arm, day.arm, day.lose_a_role, day.resume, day.branch, day.skip, day.skip, day.skip]
+        day.live([day.skip, *random.choices(deeds, k=6)])

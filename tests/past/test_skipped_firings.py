@@ -1,16 +1,15 @@
-"""What becomes of an alarm's firing in a resume that skips commands or undoes a stop."""
+"""What becomes of an alarm's firing in a branch that takes over, and in a resume that undoes a stop."""
 
 from __future__ import annotations
 
 import asyncio
-import re
 from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
 
 from livesteer.gateway.past.alarms import Alarms
-from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, branch, end, in_doubt, pour, reach, restore, resume, water
+from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, branch, end, pour, reach, restore, resume, water
 from tests.past.test_firm_monitors import day, order
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
@@ -44,8 +43,7 @@ def test_firings_that_are_named_with_nothing_else_stay_out(names_both):
 
 
 @pytest.mark.parametrize("skips", [False, True])
-@pytest.mark.parametrize("keeps", [False, True])
-def test_a_rejected_firing_does_not_act_in_a_resume(skips, keeps):
+def test_a_rejected_firing_does_not_act_in_a_resume(skips):
     with World(POND) as world:
         user = start(world)
         do(user, "alarm", "high", *DEPTH, above=0.5, then=SHUT)
@@ -56,14 +54,12 @@ def test_a_rejected_firing_does_not_act_in_a_resume(skips, keeps):
         if user.call(lambda run: run.history())[-1].outcome.status != "rejected":
             pytest.fail("the forget has not overtaken the firing")
         world.job.kill()
-        firing = in_doubt(world, [unrelated.index])
-        resume(world, None, skip=(unrelated.index, *firing * (not keeps)) * skips, keep=firing * keeps)
+        resume(world, None, skip=(unrelated.index,) * skips)
         reach(world, last)
         assert water(world.job) > 90
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_an_applied_action_survives_an_unrelated_skip(restarts):
+def test_an_alarm_acts_again_after_an_unrelated_skip():
     with World(POND) as world:
         user = start(world)
         unrelated = pour(user, gate=1)
@@ -72,12 +68,8 @@ def test_an_applied_action_survives_an_unrelated_skip(restarts):
         forgotten, before = do(user, "forget", "high"), water(world.job)
         do(user, "alarm", "high", *DEPTH, above=9999)
         world.job.kill()
-        resume(world, None, skip=(unrelated.index,), keep=in_doubt(world, [unrelated.index]))
+        resume(world, None, skip=(unrelated.index,))
         reach(world, opened.step + 30)
-        if restarts:
-            world.kill("agent0")
-            world.until(lambda: world.job.step > forgotten.step + 200, "the run has stopped", 60)
-            world.start("agent0")
         reach(world, forgotten.step + 350)
         assert water(world.job) < before + 15
 
@@ -111,19 +103,14 @@ def test_an_alarm_that_is_tested_anew_across_an_agents_restart_acts_or_lists_the
 
 
 @pytest.mark.parametrize("skips_the_alarm", [False, True])
-def test_each_way_that_the_refusal_offers_for_a_firing_does_what_it_says(skips_the_alarm):
+def test_a_replay_leaves_out_a_firing_in_doubt_and_a_branch_tests_its_alarm_anew(skips_the_alarm):
     with World(POND) as world:
         user = start(world)
         unrelated = pour(user, gate=1)
         do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
         reach(world, last := pour(user, inflow=1).step + 100)
         world.job.kill()
-        refused = world.launch(skip=(unrelated.index,))
-        world.until(lambda: refused.refusal, "the resume is not refused")
-        words = r"command (\d+) is the firing.*a replay then leaves it out, and a resume tests its alarm anew, which "
-        advice = re.search(words + r"may act again. To rule that out, skip the alarm, command (\d+)", refused.refusal)
-        assert advice, refused.refusal
-        skip = unrelated.index, *map(int, advice.groups()[: 1 + skips_the_alarm])
+        skip = unrelated.index, *[unrelated.index + 1] * skips_the_alarm
         assert water(world.replay(last, skip=skip)) > 90
         resume(world, None, skip=skip)
         reach(world, last)
@@ -131,7 +118,7 @@ def test_each_way_that_the_refusal_offers_for_a_firing_does_what_it_says(skips_t
 
 
 @pytest.mark.parametrize("has_later_command", [False, True])
-def test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once(has_later_command):
+def test_a_stopped_alarm_that_a_resume_brings_back_acts_once_the_logged_commands_allow(has_later_command):
     with day() as (world, user):
         order(user, "alarm", "high", above=30, then=SHUT)
         world.run(3)
@@ -140,14 +127,16 @@ def test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once(has_later_comman
         world.run(10)
         if alarms(user)[0].stopped_step is None:
             pytest.fail("the alarm has not been stopped")
-        reach(world, last := pour(user, inflow=1).step + 150)
+        reach(world, last := (opened := pour(user, inflow=1).step) + 150)
         if has_later_command:
             last = pour(user, gate=1).step
         end(world)
         world.expensive.clear()
         resume(world, before)
         reach(world, last + 20)
-        assert 30 < water(world.job) < 60
+        assert (
+            last - opened < water(world.job) < last - opened + 15 if has_later_command else 30 < water(world.job) < 60
+        )
 
 
 def test_a_firing_that_is_skipped_alone_stays_out_though_its_step_is_missed():
@@ -179,28 +168,6 @@ def test_an_alarm_that_has_fired_anew_since_the_backup_is_listed_as_fired():
         user = resume(world, world.job.checkpoints[-1])
         world.run(1)
         assert fired.fired and alarms(user) == [fired]
-
-
-def test_a_kept_firing_says_that_its_value_is_from_before_the_skip():
-    with World(POND) as world:
-        user = start(world)
-        do(user, "alarm", "high", *DEPTH, above=5, then=SHUT)
-        reach(world, last := (cause := pour(user, inflow=1)).step + 20)
-        world.job.kill()
-        user = resume(world, None, skip=(cause.index,), keep=in_doubt(world, [cause.index]))
-        reach(world, last)
-        assert "before a skip" in alarms(user)[0].problem
-
-
-def test_a_kept_firing_with_no_action_says_so_too():
-    with World(POND) as world:
-        user = start(world)
-        do(user, "alarm", "high", *DEPTH, above=5)
-        reach(world, last := (cause := pour(user, inflow=1)).step + 20)
-        world.job.kill()
-        user = resume(world, None, skip=(cause.index,), keep=(cause.index + 1,))
-        reach(world, last)
-        assert water(world.job) == 0 and "before a skip" in alarms(user)[0].problem
 
 
 class Sluice(Pond):
@@ -254,12 +221,22 @@ def test_a_skip_gives_no_action_to_an_alarm_that_was_forgotten_before_it(branche
         assert water(world.job) > 90
 
 
+def slowly(fire):
+    """Its gateway has decided to fire, and is held up on the way to the log."""
+
+    async def fire_late(alarms, alarm, watch):
+        await asyncio.sleep(1)
+        await fire(alarms, alarm, watch)
+
+    return fire_late
+
+
 @pytest.mark.parametrize("branches", [False, True])
 def test_an_alarm_acts_once_the_forget_that_overtook_its_firing_is_skipped(branches):
     with World(POND) as world:
         user = start(world)
         do(user, "alarm", "high", *DEPTH, above=0.5, then=SHUT)
-        with patch.object(Alarms, "_place_of", lambda *_: asyncio.sleep(1, {})):  # The firing is slow to be logged.
+        with patch.object(Alarms, "_fire", slowly(Alarms._fire)):  # The firing is slow to be logged.
             reach(world, pour(user, inflow=1).step + 8)
             reach(world, last := (forgotten := do(user, "forget", "high")).step + 50)
         if user.call(lambda run: run.history())[-1].outcome.status != "rejected":

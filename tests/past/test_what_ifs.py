@@ -3,18 +3,16 @@
 from __future__ import annotations
 
 from dataclasses import replace
-from unittest.mock import patch
 
 import pytest
 from msgspec import structs
 
 import livesteer
-from livesteer.launch.branching import _first_that_fits
 from livesteer.log.script import WholeLog
 from livesteer.model.entries import Progress
 from livesteer.rank.log import ledger
 from livesteer.wire import codec
-from tests.past.ponds import DEPTH, POND, SHUT, Failing, branch, end, in_doubt, pour, reach, restore, resume, water
+from tests.past.ponds import DEPTH, POND, SHUT, branch, end, pour, reach, restore, resume, water
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
@@ -125,17 +123,14 @@ def test_a_resume_that_skips_a_cause_does_not_repeat_the_action():
         user = start(world)
         do(user, "alarm", "high", *DEPTH, above=5, then=SHUT)
         reach(world, (cause := pour(user, inflow=1)).step + 20)
-        [fired] = alarms(user)
+        assert alarms(user)[0].fired
         world.job.kill()
-        refused = world.launch(skip=(cause.index,), revise=range(1, 1000))
-        world.until(lambda: refused.refusal, "the resume is not refused")
-        assert f"keep=[{fired.index}]" in refused.refusal
-        world.launch(skip=(cause.index, fired.index))
+        world.launch(skip=(cause.index,))
         reach(world, cause.step + 20)
         assert not alarms(user)[0].fired
 
 
-def test_a_firing_is_skipped_with_its_cause_though_the_attempt_dies_between_them_and_a_replay_must_be_told():
+def test_a_firing_is_skipped_with_its_cause_though_the_attempt_dies_between_them():
     with World(POND) as world:
         user = start(world)
         do(user, "alarm", "high", *DEPTH, above=80, then=[("pond", "set", {"gate": 9.0})])
@@ -145,12 +140,8 @@ def test_a_firing_is_skipped_with_its_cause_though_the_attempt_dies_between_them
         reach(world, last := cause.step + 100)
         [fired] = alarms(user)
         world.job.kill()
-        with pytest.raises(livesteer.UsageError, match=f"command {fired.index} is the firing of the alarm 'high'"):
-            WholeLog(world.cluster.run_id, world.disk.records).replay(None, [cause.index], [], [])
-        with patch.object(WholeLog, "read", lambda _: WholeLog(world.cluster.run_id, world.disk.records)):
-            assert _first_that_fits([], world.folder, [cause.index]) is None  # A branch need not be told.
-        assert world.replay(last, skip=(cause.index,), keep=[fired.index]).ranks[0].pond["gate"] == 9
-        world.launch(skip=(cause.index, fired.index))
+        assert fired.fired and world.replay(last, skip=(cause.index,)).ranks[0].pond["gate"] == 1
+        world.launch(skip=(cause.index,))
         reach(world, cause.step + 30)
         world.job.kill()
         user = resume(world, None)
@@ -167,7 +158,7 @@ def test_an_alarm_that_is_tested_anew_acts_though_no_gateway_is_up_until_after_i
         forgotten = do(user, "forget", "high")
         do(user, "alarm", "high", *DEPTH, above=999)
         world.job.kill()
-        user = resume(world, None, skip=(unrelated.index, *in_doubt(world, [unrelated.index])))
+        user = resume(world, None, skip=(unrelated.index,))
         reach(world, opened.step + 30)
         world.kill("gateway0")
         world.until(lambda: world.job.step > forgotten.step + 10, "the run has stopped")
@@ -214,20 +205,6 @@ def test_a_checkpoint_must_agree_with_the_log_about_an_action_that_ran_ahead(has
         progress = codec.decoder(Progress).decode(world.job.checkpoints[-1].steering)
         with pytest.raises(livesteer.UsageError, match=f"{'has applied' if has_it else 'lacks'} command {alarm.index}"):
             log.replay(progress, [alarm.index]) if has_it else log.replay(structs.replace(progress, orders=b""), [])
-
-
-def test_a_start_that_fails_saves_no_skip_though_its_checkpoint_has_an_action_that_ran_ahead():
-    with World(POND) as world:
-        _, _, later = branch_that_has_acted_ahead(world)
-        world.job.kill()
-        saved, world.shape = world.job.checkpoints[-1], replace(POND, toy=Failing)
-        world.launch(saved, skip=(later.index,))
-        world.run(5)
-        world.job.kill()
-        world.shape = POND
-        user = resume(world, saved)
-        reach(world, later.step + 10)
-        assert outcome(user, later.index).status == "applied"
 
 
 def test_an_action_that_ran_ahead_is_not_called_applied_once_its_alarm_is_skipped():
@@ -331,16 +308,20 @@ def test_a_restored_log_takes_an_action_that_ran_ahead_from_the_checkpoint(backu
         [fired], depth, saved = alarms(user), water(world.job), world.job.checkpoints[-1]
         acted = outcome(user, fired.index)
         restore(world, positions[backup_is_after])
+        if backup_is_after != "the branch":  # That log is the parent's.
+            refused = world.launch(saved)
+            world.until(lambda: refused.refusal, "the resume is not refused")
+            assert "contradicts" in refused.refusal
+            return
         for _ in range(2):
             user = resume(world, saved)
             reach(world, later.step + 10)
             assert alarms(user) == [fired] and (last := pour(user, gate=7)).index > fired.index
             history = {it.index: it.outcome for it in user.call(lambda run: run.history()) if not it.outcome.action}
             assert (history[fired.index].status, history[fired.index].step) == ("applied", acted.step)
-            assert history[later.index].status == ("applied" if backup_is_after == "the branch" else "skipped")
+            assert history[later.index].status == "applied"
             assert water(world.job) == depth
             world.job.kill()
             world.run(1.5)
         assert water(world.replay(last.step + 5, saved)) == depth
-        if backup_is_after in ("the branch", "the shutting"):  # Before those, the log has lost what had applied.
-            assert water(world.replay(last.step + 5)) == depth
+        assert water(world.replay(last.step + 5)) == depth

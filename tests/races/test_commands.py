@@ -91,7 +91,7 @@ def test_an_entry_costlier_than_a_steps_budget_applies_and_only_the_next_expensi
 
 def test_an_oversized_entry_is_refused_before_the_ack(boot, monkeypatch):
     # Once logged, an entry that can't be staged would block the log. Here the client fails to set the arrays apart.
-    monkeypatch.setattr("livesteer.client.aio.INLINE_BYTES_MAX", 1 << 30)
+    monkeypatch.setattr("livesteer.client.arguments.INLINE_BYTES_MAX", 1 << 30)
     world = boot(toy=Heavy)
     user = world.user("ann").ready()
     with pytest.raises(BadRequest, match=str(ENTRY_BYTES_MAX)):
@@ -102,7 +102,7 @@ def test_an_oversized_entry_is_refused_before_the_ack(boot, monkeypatch):
 
 def test_a_backlog_larger_than_the_staging_area_reaches_a_node_with_no_agent(boot, monkeypatch):
     # Each entry is also larger than one relay may be.
-    monkeypatch.setattr("livesteer.client.aio.INLINE_BYTES_MAX", 1 << 30)
+    monkeypatch.setattr("livesteer.client.arguments.INLINE_BYTES_MAX", 1 << 30)
     world = boot(toy=Heavy)
     user, size = world.user("ann").ready(), ENTRY_BYTES_MAX * 3 // 4
     count = STAGE_BYTES // size + 5

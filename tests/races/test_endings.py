@@ -112,7 +112,8 @@ def test_an_attempt_that_would_pass_a_closing_is_refused_and_each_cure_works(boo
     ticket, before, after = close_with(world, lambda: user.call(lambda run: run["gate"].set(opening=5)))
     told, step, checkpoint = saved(user), before.step, before if start == "before close" else None
     assert [(it.step, it.closing) for it in told] == [(step, True)]
-    cure = f"an attempt that ends at step {step} can write one. Or leave them out with skip=[{ticket.index}]"
+    cure = f"an attempt that ends at step {step} can write one. "
+    cure += f"Or leave them out with `livesteer branch NEW_DIR --take-over --skip {ticket.index}`"
     assert cure in world.replay(step + 1, checkpoint).refusal
     refused = resume_to(world, checkpoint, step + 1)
     assert cure in refused.refusal and saved(user) == told

@@ -123,7 +123,7 @@ def test_pieces_that_its_own_failure_has_left_otherwise_are_no_excuse(boot, monk
     monkeypatch.setattr(Repaired, "first", "regrid")
     world, _ = first_attempt(boot, "alone")
     again(world, monkeypatch, failing=(2, 3))
-    assert world.job.ended and "revise=[1]" in world.job.refusal
+    assert world.job.ended and "--take-over`, to which `--skip 1`" in world.job.refusal
 
 
 @pytest.mark.parametrize("how", ["alone", "group", "scheduled"])
@@ -132,7 +132,7 @@ def test_one_that_ends_otherwise_stops_the_attempt_unless_it_is_revised(boot, mo
     world, user = first_attempt(boot, how)
     before = newest(user)
     again(world, monkeypatch, **change)
-    assert world.job.ended and "revise=[1]" in world.job.refusal and newest(user) == before
+    assert world.job.ended and "--take-over`, to which `--skip 1`" in world.job.refusal and newest(user) == before
     again(world, monkeypatch, revise=[1])
     now = newest(user)
     assert not world.job.refusal and now.revised and now.ranks == Repaired.failing

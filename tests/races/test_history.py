@@ -95,8 +95,8 @@ def test_a_confirmed_command_that_would_end_otherwise_stops_a_resume_and_a_repla
     before = outcomes(user)
     for name, value in change.items():
         monkeypatch.setattr(Plant, name, value)
-    for job in (resume(world), world.replay(55)):
-        assert job.ended and words in job.refusal and "revise=[1]" in job.refusal and job.step <= before[-1].step + 1
+    for job, cure in ((resume(world), "--take-over`, to which `--skip 1`"), (world.replay(55), "revise=[1]")):
+        assert job.ended and words in job.refusal and cure in job.refusal and job.step <= before[-1].step + 1
         for rank in job.ranks:
             with pytest.raises(UsageError, match="No new outcome has been saved"):
                 rank.steering._commands.checkpoint({}, {}, dict)

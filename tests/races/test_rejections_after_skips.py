@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from livesteer.gateway import monitors
-from livesteer.log import resume
+from livesteer.log import branch
 from livesteer.rank.commands.commands import Commands
 from tests.past.ponds import DEPTH, Pond, reach
 from tests.past.ponds import resume as resume_pond
@@ -41,19 +41,17 @@ def test_a_cancel_ends_the_forcing_that_a_skipped_set_had_ended(boot):
     assert 1 < ended_at == tide(resume_to(world, None, last + 20)) == tide(world.replay(last + 20))
 
 
-def test_without_revise_the_attempt_names_the_cancel_and_the_next_one_can_accept_it(boot, monkeypatch):
-    monkeypatch.setattr(Tidal, "may_stop", True)
-    world, user, last = cancel_too_late(boot)
-    assert "revise=[3]" in str(resume_to(world, None, last, skip=(2,)).refusal)
-    world.job.kill()
-    assert not resume_to(world, None, last, skip=(2,), revise=(3,)).refusal
-    assert saved(user)[2].status == "applied"
-
-
 def test_a_rejection_that_an_earlier_release_kept_after_its_skip_repeats_as_it_ran(boot, monkeypatch):
     world, user, last = cancel_too_late(boot)
     with monkeypatch.context() as earlier:
-        earlier.setattr(resume, "_retried_after", lambda control, skip: 0)
+        leave_out = branch.leave_out
+
+        def retrying_nothing(draft, *args):
+            changed = leave_out(draft, *args)
+            draft.control = replace(draft.control, retried_after=0)
+            return changed
+
+        earlier.setattr(branch, "leave_out", retrying_nothing)
         ran = tide(resume_to(world, None, last, skip=(2,), revise=(3,)))
     assert tide(resume_to(world, None, last, skip=(2,), revise=(3,))) == ran
     assert saved(user)[2].status == "rejected"

@@ -54,7 +54,7 @@ def test_a_schedule_that_a_checkpoint_holds_can_be_skipped_until_its_action_has_
     assert not resume_to(world, job.around_closing[1], step + 6).refusal
 
 
-def test_a_skipped_cancellation_stands_if_its_attempt_stops_short_even_from_that_attempts_checkpoint(boot):
+def test_the_skip_of_a_cancellation_stands_though_its_attempt_stops_short(boot):
     world = boot(toy=Timed)
     user = world.user("ann").ready()
     step = world.job.step + 80
@@ -63,9 +63,7 @@ def test_a_skipped_cancellation_stands_if_its_attempt_stops_short_even_from_that
     cancel = done(user, lambda run: run.cancel(plan.index))
     world.job.kill()
     short = resume_to(world, None, cancel.step - 10, skip=(cancel.index,))
-    assert [status for _, status, _ in actions(user)] == ["cancelled"]
+    assert [status for _, status, _ in actions(user)] == ["scheduled"]
     job = resume_to(world, short.around_closing[1], step + 5)
-    assert not job.refusal and last_seen(job) == last_seen(world.replay(step + 5)) == 0
-    job = resume_to(world, short.around_closing[1], step + 5, skip=(cancel.index,))
     assert last_seen(job) == last_seen(world.replay(step + 5)) == 1
     assert actions(user) == [(plan.index, "applied", step)]

@@ -98,15 +98,15 @@ def test_a_replay_refuses_the_checkpoints_that_a_resume_would(boot):
     assert "has applied command 1, which is to be skipped" in world.replay(with_it.step + 1, with_it).refusal
 
 
-def test_a_skip_is_dropped_if_its_attempt_stops_before_it_comes_to_the_command(boot):
+def test_a_skip_stands_though_its_attempt_stops_before_it_comes_to_the_command(boot):
     world = boot(toy=Timed)
     user = world.user("ann").ready()
     run_to(world, 150)
     told = steer(user, "gate", "widen", by=1)
     world.job.kill()
     resume_to(world, None, told.step // 2, skip=(told.index,))
-    resume_to(world, None, told.step + 3)
-    assert [it.status for it in saved(user)] == ["applied"]
+    assert last_seen(resume_to(world, None, told.step + 3)) == 0
+    assert [it.status for it in saved(user)] == ["skipped"]
 
 
 def test_after_a_skip_a_refusal_stands_and_a_change_that_was_allowed_is_in_the_history(boot):
@@ -139,7 +139,7 @@ def test_the_history_follows_whichever_attempt_the_solver_goes_on_from_if_it_say
     run_to(world, failed.step)
     assert [(it.status, it.revised) for it in saved(user)] == [("applied", True)]
     restart_ranks(world, failed)
-    assert "contradicts" in world.job.refusal and "revise=[1]" in world.job.refusal
+    assert "contradicts" in world.job.refusal and "--take-over`, to which `--skip 1`" in world.job.refusal
     restart_ranks(world, failed, revise=[1])
     assert [(it.status, it.ranks) for it in saved(user)] == [("failed", (1,))]
 

@@ -53,9 +53,9 @@ class Generated(Toy):
 
     def _attach(self) -> None:
         job = self.job
-        options: dict[str, Any] = {"resume": job.resume and job.resume.steering, "skip": job.skip}
-        options |= {"replay": "disk"} if job.replays else {"folder": job.world.folder, "node": job.nodes[self.rank]}
-        self.steering = livesteer.attach(self.comm, revise=job.revise, **options)
+        options: dict[str, Any] = {"resume": job.resume and job.resume.steering}
+        options |= job.replaying if job.replays else {"folder": job.world.folder, "node": job.nodes[self.rank]}
+        self.steering = livesteer.attach(self.comm, **options)
 
     def _solve(self) -> None:
         job, shape = self.job, self.shape

@@ -13,6 +13,7 @@ from random import Random
 from typing import Any
 from unittest.mock import patch
 
+from livesteer.log.script import WholeLog
 from livesteer.model.entries import RAN, Outcome, Progress
 from livesteer.model.errors import Ended
 from livesteer.wire import codec
@@ -40,7 +41,6 @@ class ProgramTrial(Trial):
         self._replies: list[Any] = []
         self._loaded = False
         self._has_skipped = False
-        self._revising = False  # Attempts may change any outcome, as a refusal has advised.
         self._resizing = random.random() < 0.4  # Attempts and replays may have other numbers of ranks.
         self._skipping = random.random() < 0.5
         self._last_share = random.choice((0.0, 0.5, 1.0, 1.0))  # of attempts that pass `last`
@@ -144,11 +144,13 @@ class ProgramTrial(Trial):
 
     def _start(self, checkpoint: Checkpoint | None, skip: tuple[int, ...] = (), last_step: int = _AIMLESS) -> bool:
         """Returns whether `attach` has accepted the checkpoint."""
-        world, random, before = self.world, self.random, self._history()
+        world, before = self.world, self._history()
         world.job.kill()
         self._draw_launch(self._last_share)
-        revising = self._revising or (skip and random.random() < 0.5)
-        job = world.launch(checkpoint, self._draw_ranks(), skip, range(1, len(before) + 1) if revising else ())
+        job = world.launch(checkpoint, self._draw_ranks(), skip)
+        self._may_revise = bool(
+            (it := WholeLog(world.cluster.run_id, world.disk.records).state.branching) and it.revisable
+        )
         job.last_step = last_step
         world.until(lambda: job.refusal or all(it.steering for it in job.ranks), "no resume", 70)
         if job.attempt:
@@ -190,10 +192,7 @@ class ProgramTrial(Trial):
     def _cure(self, refused: Job) -> None:
         world, checkpoint, skip = self.world, refused.resume, ()
         closing = _CLOSING.search(refused.refusal)
-        if not closing:
-            world.mark("cured by revise")
-            self._revising = True
-        elif self._skipping and self.random.random() < 0.3:
+        if self._skipping and self.random.random() < 0.3:
             world.mark("closing cured by skip")
             skip = tuple(map(int, closing[1].split(",")))
         else:
@@ -216,18 +215,13 @@ class ProgramTrial(Trial):
         return [it for job in self.world.jobs for it in (*job.checkpoints, *job.around_closing)]
 
     def _check_refusal(self, job: Job, before: list[Record]) -> None:
-        """Only a closing may stop an attempt, or a command that a skip has made end otherwise."""
-        if _CLOSING.search(job.refusal):
-            self.world.mark("closing not passed")
-        else:
-            self.world.mark("difference refused")
-            require(self._has_skipped and "revise=" in job.refusal and not job.revise, "refused", job.refusal)
-        if not job.revise:
+        """Only a closing may stop an attempt. It changes no outcome, unless it is a branch that is still repeating."""
+        require(_CLOSING.search(job.refusal), "refused", job.refusal)
+        self.world.mark("closing not passed")
+        if not self._may_revise:
             now = {_name(it): _verdict(it.outcome) for it in self._history() if it.outcome}
-            skipped = {it.index for it in self._history() if it.outcome and it.outcome.status == "skipped"}
-            skipped &= {*job.skip}  # These are saved as the attempt comes to them.
             for it in before:
-                if it.outcome and it.outcome.status in RAN and it.index not in skipped:
+                if it.outcome and it.outcome.status in RAN:
                     require(now[_name(it)] == _verdict(it.outcome), "refused", f"{it} became {now[_name(it)]}")
 
     def _check_job(self, job: Job, healthy: bool) -> None:

@@ -151,7 +151,7 @@ class Solver:
         try:
             return call() or frozenset()
         except (RuntimeError, livesteer.UsageError) as error:
-            if PLANNED not in str(error) or "skip=" in str(error):
+            if PLANNED not in str(error) or "skip" in str(error):
                 raise
             self._mix(1)
             return frozenset()

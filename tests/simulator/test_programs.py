@@ -23,7 +23,7 @@ from tests.simulator.trial import Result
 SEEDS_MIN, SEEDS_MAX = 15, 200  # `python -m tests.simulator --programs` runs any number.
 ONE_CALL_SEEDS = 120
 PARTS = 12  # for workers to share
-RARE = {"kill", "skip", "revision", "replay refused", "difference refused", "cured by revise"}
+RARE = {"kill", "skip", "revision", "replay refused"}
 RARE |= {"closing not passed", "closing repeated", "replay in parts", "last step shown", "ended in a blackout"}
 RARE |= {"undone", "action undone", "failed in handler", "failed in reaction", "action cancelled"}
 RARE |= {"follow applied", "follow deleted", "pause applied", "advance applied", "advance rejected", "proceed applied"}

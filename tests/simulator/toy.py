@@ -81,10 +81,9 @@ class Job:
         skip: tuple[int, ...],
         replays: bool = False,
         revise: Iterable[int] = (),
-        keep: Iterable[int] = (),
     ) -> None:
         self.world, self.nodes, self.resume, self.skip, self.replays = world, nodes, resume, skip, replays
-        self.revise, self.keep = tuple(revise), tuple(keep)
+        self.revise = tuple(revise)
         self.last_step = 1 << 60
         self.refusal = ""  # why `attach` raised
         self.checkpoints: list[Checkpoint] = []
@@ -94,6 +93,11 @@ class Job:
         self.collectives: dict[int, Collective] = {}
         self._owners: dict[int, list[int]] = {}
         self.ranks = [world.shape.toy(self, rank) for rank in range(len(nodes))]
+
+    @property
+    def replaying(self) -> dict[str, Any]:
+        """The arguments of `attach`."""
+        return {"replay": "disk", "skip": self.skip, "revise": self.revise}
 
     @property
     def attempt(self) -> int:
@@ -190,10 +194,8 @@ class Toy:
         job, world = self.job, self.job.world
         resume = job.resume and job.resume.steering
         try:
-            where = {"replay": "disk"} if job.replays else {"folder": world.folder, "node": job.nodes[self.rank]}
-            self.steering = livesteer.attach(
-                self.comm, resume=resume, skip=job.skip, revise=job.revise, keep=job.keep, **where
-            )
+            where = job.replaying if job.replays else {"folder": world.folder, "node": job.nodes[self.rank]}
+            self.steering = livesteer.attach(self.comm, resume=resume, **where)
         except UsageError as error:
             job.refusal, self.phase = str(error), "ended"
             return

@@ -11,7 +11,7 @@ import contextlib
 import gc
 import os
 import tempfile
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -20,17 +20,22 @@ from unittest.mock import patch
 
 import msgspec
 
+from faults.taking_over import branch_record
 from livesteer.agent import Agent
 from livesteer.front import tokens
 from livesteer.front.server import Front
 from livesteer.gateway import Gateway
 from livesteer.log import CommandLog
+from livesteer.log.branch import Wish
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.log.records import Damaged
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace
-from livesteer.model.errors import Unavailable
+from livesteer.model.entries import Progress
+from livesteer.model.errors import BadRequest, Unavailable, UsageError
+from livesteer.rank.boundary.presenter import Presenter
 from livesteer.station import Station
+from livesteer.wire import codec
 from tests.simulator import seams
 from tests.simulator.loop import Process, Scheduler, Violation
 from tests.simulator.network import Network
@@ -114,6 +119,7 @@ class World(contextlib.ExitStack):
         return self
 
     def _dispose(self) -> None:
+        self.enter_context(patch.object(Presenter, "end_pause"))  # A rank that was killed in a pause has no bell.
         for process in self._all:
             process.dispose()
 
@@ -167,11 +173,11 @@ class World(contextlib.ExitStack):
         ranks: int = 0,
         skip: tuple[int, ...] = (),
         revise: Iterable[int] = (),
-        keep: Iterable[int] = (),
     ) -> Job:
-        """Start an attempt. Its ranks are dealt out over the nodes."""
+        """Start an attempt. Its ranks are dealt out over the nodes. A branch takes over for `skip` or `revise`."""
         self.say(f"launch ranks, from step {resume.step if resume else None}")
-        nodes = self.cluster.nodes
+        nodes, revise = self.cluster.nodes, tuple(revise)
+        refusal = self._take_over(skip, resume) if skip or revise else ""
         self.jobs.append(
             Job(
                 self,
@@ -180,10 +186,28 @@ class World(contextlib.ExitStack):
                 skip,
                 False,
                 revise,
-                keep,
             )
         )
+        if refusal:
+            self.job.kill()
+            self.job.refusal = refusal
+            for rank in self.job.ranks:
+                rank.phase = "ended"
         return self.job
+
+    def _take_over(self, skip: Sequence[int], resume: Checkpoint | None) -> str:
+        """Within the same log and roles. As with `livesteer branch`, a checkpoint that doesn't fit changes nothing."""
+        run_id, records = self.cluster.run_id, self.disk.records
+        try:
+            record = branch_record(WholeLog(run_id, records), Wish(skip, takes_over=True), run_id)
+            progress = resume and codec.decoder(Progress).decode(resume.steering)
+            WholeLog(run_id, [*records, record]).replay(progress)
+        except (BadRequest, UsageError) as error:
+            return str(error)
+        records.append(record)
+        for wake in self.disk.watchers.values():
+            wake(len(records), None)
+        return ""
 
     def replay(
         self,
@@ -192,13 +216,12 @@ class World(contextlib.ExitStack):
         skip: tuple[int, ...] = (),
         revise: Iterable[int] = (),
         ranks: int = 0,
-        keep: Iterable[int] = (),
     ) -> Job:
         """Run a replay of the log as it is now, to its end. It is not among `jobs`."""
         self.say(f"replay, from step {resume.step if resume else None}")
         with patch.object(WholeLog, "read", lambda _: WholeLog(self.cluster.run_id, list(self.disk.records))):
             nodes = self.cluster.nodes[:1] * ranks or self.cluster.nodes[:2]
-            job = Job(self, nodes, resume, skip, replays=True, revise=revise, keep=keep)
+            job = Job(self, nodes, resume, skip, replays=True, revise=revise)
             job.last_step = last_step
             self.until(lambda: job.ended, "the replay has not ended", 20 + 2 * last_step * self.shape.step_s)
         return job

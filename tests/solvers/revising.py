@@ -1,4 +1,4 @@
-"""A solver whose resume skips command 1 and revises command 2. The argument is its checkpoint."""
+"""A solver whose command is rejected unless an earlier one has opened its gate. The argument is its checkpoint."""
 
 import itertools
 import pathlib
@@ -8,7 +8,7 @@ import time
 import livesteer
 
 saved = pathlib.Path(sys.argv[1])
-steering = livesteer.attach(resume=saved.read_bytes(), skip=[1], revise=[2]) if saved.exists() else livesteer.attach()
+steering = livesteer.attach(resume=saved.read_bytes()) if saved.exists() else livesteer.attach()
 job = steering.parameters("job", gate=livesteer.Param(False))
 
 

@@ -79,6 +79,9 @@ class Deployment:
     def role(self, kind: str, *options: object, name: str = "", program: object = "livesteer") -> Any:
         return self.start(name or kind, program, kind, "--dir", self.folder, *options)
 
+    def running(self, *kinds: str) -> list[subprocess.Popen[bytes]]:
+        return [it for it in self.jobs if it.poll() is None and it.args[1] in kinds]
+
     def roles(self) -> list[subprocess.Popen[bytes]]:
         return [self.role(kind) for kind in ("gateway", "station", "agent")]
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import json
 import sys
 from contextlib import suppress
@@ -9,6 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import livesteer
+from faults.taking_over import take_over_in_place
+from livesteer.model.cluster import load_cluster
 from tests.support import SOLVERS
 from tests.support.deployment import Deployment, until
 
@@ -22,7 +25,11 @@ class Job:
         self.site, self.name = site, name
         env = {"LIVESTEER_DIR": "" if "replay" in options else str(site.folder)}
         env |= {"PYTHONPATH": str(source)} if source else {}
-        env |= {"LIVESTEER_REVISE": options.pop("revise", "")}
+        revise = options.pop("revise", "")
+        if "replay" in options or source:
+            env |= {"LIVESTEER_REVISE": revise}
+        elif (skip := options.pop("skip", [])) or revise:
+            take_over(site, skip)
         self.process = site.start(
             name, sys.executable, SOLVER, json.dumps({"name": name, "untimed": bool(source), **options}), env=env
         )
@@ -41,6 +48,13 @@ class Job:
         if isinstance(result := self.result(), str):
             raise RuntimeError(result)
         return result
+
+
+def take_over(site: Deployment, skip: list[int]) -> None:
+    """In place. The gateway is killed for that, and started again."""
+    site.kill(*site.running("gateway"))
+    asyncio.run(take_over_in_place(site.folder, load_cluster(site.folder), skip))
+    site.role("gateway")
 
 
 def patiently(ask: Any) -> Any:

@@ -7,11 +7,14 @@ from contextlib import closing
 
 import pytest
 
+from faults.taking_over import branch_record
 from livesteer.gateway.history import read_history
 from livesteer.log import CommandLog, Refused, Submission, state
+from livesteer.log.branch import Wish
 from livesteer.log.conflicts import Guard
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.log.records import seal_bytes
+from livesteer.log.script import WholeLog
 from livesteer.wire import api, codec
 from tests.log.test_released import unpack
 
@@ -54,7 +57,9 @@ async def test_an_earlier_releases_log_is_filtered(tmp_path, name):
     for user in {it.user for it in everything.values()}:
         assert (await found(log, user=user)).keys() == {at for at, it in everything.items() if it.user == user}
 
-    await log.begin_attempt("again", None, [], revise=list(everything))
+    records = log.store.disk.records
+    records.append(branch_record(WholeLog(log.run_id, records), Wish(takes_over=True), log.run_id))
+    await log.begin_attempt("again", None)
     with pytest.raises(Refused, match="has written to the same place"):
         await log.submit(Submission("new", log.birth, 1, b"", codec.encode(writes[0]), guard=Guard(0)))
     await log.close()

@@ -117,7 +117,7 @@ def main(model: str, config: str, **options: Any) -> None:
         initialize, finalize = made.initialize, made.finalize
     except (ImportError, AttributeError, TypeError, ValueError) as error:
         raise click.ClickException(f"cannot make a BMI model of {model!r}: {error}; name it as MODULE:CLASS") from error
-    if saved := checkpoints.of_branch():
+    if saved := checkpoints.of_branch(type(made)):
         made, finalize = saved.model, saved.model.finalize
         options |= {"updates": saved.updates, "resume": saved.steering}
     else:

@@ -6,7 +6,7 @@ import os
 import pickle
 import secrets
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 
@@ -20,11 +20,25 @@ class Saved(NamedTuple):
 
 
 class _Pickler(pickle.Pickler):
+    kind: type  # The model's class is left to the loader, since wrappers make theirs inside a function.
+
+    def persistent_id(self, it: Any) -> str | None:
+        return "model" if it is self.kind else None
+
     def reducer_override(self, it: Any) -> Any:
         """A view stays a view. Pickling would make it a copy, which the model's writes would no longer reach."""
         if type(it) is not np.ndarray or type(base := it.base) is not np.ndarray or not base.flags.forc:
             return NotImplemented
         return _view, (base, it.shape, it.dtype, it.ctypes.data - base.ctypes.data, it.strides)
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, file: BinaryIO, kind: type) -> None:
+        super().__init__(file)
+        self._kind = kind
+
+    def persistent_load(self, pid: Any) -> type:
+        return self._kind
 
 
 def _view(base: np.ndarray, shape: tuple[int, ...], dtype: np.dtype, offset: int, strides: tuple[int, ...]) -> Any:
@@ -37,7 +51,9 @@ def write(saved: Saved, step: int) -> Path:
     path.parent.mkdir(0o700, exist_ok=True)
     try:
         with path.open("wb") as file:
-            _Pickler(file).dump(saved)
+            pickler = _Pickler(file)
+            pickler.kind = type(saved.model)
+            pickler.dump(saved)
             file.flush()
             os.fsync(file.fileno())
     except BaseException:
@@ -46,10 +62,11 @@ def write(saved: Saved, step: int) -> Path:
     return path
 
 
-def of_branch() -> Saved | None:
+def of_branch(kind: type) -> Saved | None:
     if not (path := os.environ.get("LIVESTEER_CHECKPOINT")):
         return None
     try:
-        return Saved(*pickle.loads(Path(path).read_bytes()))
+        with open(path, "rb") as file:
+            return Saved(*_Unpickler(file, kind).load())
     except Exception as error:
         raise UsageError(f"cannot load the model from {path}: {error!r}") from error

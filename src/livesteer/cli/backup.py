@@ -1,9 +1,8 @@
-"""`livesteer backup` and `branch`, and what `init --resume --from` does with its file."""
+"""`livesteer backup`, and what `init --resume --from` does with its file."""
 
 from __future__ import annotations
 
 import asyncio
-import shlex
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -11,7 +10,8 @@ import click
 from msgspec.structs import replace
 
 from livesteer.cli import launch_options as options
-from livesteer.launch.folder import HOSTS, write_private
+from livesteer.cli.branch import branch
+from livesteer.launch.folder import write_private
 from livesteer.model.cluster import FILE_NAME, Branch, Cluster, load_cluster
 from livesteer.model.errors import UsageError
 
@@ -22,15 +22,12 @@ _CURES = (
     "To keep it, end the simulation and the gateways, back up again where their disks are, and start from that. "
     "If it is gone, or you mean to go back, add --accept-loss"
 )
-_data = click.option(
-    "--data", type=options.FOLDER, help="The --data of the gateway or the log's members, if they had one."
-)
 
 
 @click.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
 @options.folder
-@_data
+@options.data
 def backup(file: Path, folder: Path, data: Path | None) -> None:
     """Copy the run's log, large arrays, records and tracks to FILE, for `init --resume --from`.
 
@@ -46,42 +43,8 @@ def backup(file: Path, folder: Path, data: Path | None) -> None:
 
 
 @click.command()
-@click.argument("new_dir", type=options.FOLDER)
 @options.folder
-@click.option(
-    "--checkpoint",
-    type=click.Path(exists=True, path_type=Path, resolve_path=True),
-    help="The solver's file or folder to go on from, which is copied. Default: start from the beginning.",
-)
-@click.option("--skip", multiple=True, metavar="INDEX", help="Leave out this command, or a range such as 7-20.")
-@click.option("--port", type=click.IntRange(1, 65_535), help="The first port on each host. Default: any free here.")
-@_data
-def branch(
-    new_dir: Path, folder: Path, checkpoint: Path | None, skip: tuple[str, ...], port: int | None, data: Path | None
-) -> None:
-    """Make a what-if in NEW_DIR: a new run that shares this one's past, and can run beside it.
-
-    It repeats the commands after the checkpoint at their steps, but for those that it skips. So it is also the undo.
-    """
-    from livesteer.launch.branching import make_branch
-    from livesteer.launch.last_run import put_last_run_back
-    from livesteer.rank.log.opening import read_indices
-
-    put_last_run_back(folder)
-    skipped = sorted(set(read_indices("--skip", " ".join(skip))))
-    cluster, copy, step = make_branch(folder, new_dir, checkpoint, skipped, data, port)
-    start = f"{copy}{'' if step is None else f', of step {step}'}" if copy else "the beginning"
-    click.echo(f"Run {cluster.run_id} is in {new_dir}. Its solver is to start from {start}.")
-    place = shlex.join(["--dir", str(new_dir)])
-    if (new_dir / HOSTS).exists():
-        click.echo(f"Start its roles and its solver as you did this run's, on the same hosts, with {place}")
-    else:
-        click.echo(f"Start it with `livesteer run {place} -- SOLVER`, or a demo's with `livesteer demo {place}`")
-
-
-@click.command()
-@options.folder
-@_data
+@options.data
 def adopt(folder: Path, data: Path | None) -> None:
     """Say that this folder has the newest copy of the run, when a message asks for that.
 
@@ -115,7 +78,7 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster, rema
     else:
         new = replace(new, **{name: it for name, it in settings_in(source).items() if not options.is_given(name)})
     if seed.origin != seed.run_id:
-        kept["branch"] = old.branch if old else Branch(seed.origin, seed.revisable)
+        kept["branch"] = old.branch if old else Branch(seed.origin)
     new = replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
     path = restoring.seed_path(folder, new)
     if not accepts and (losses := remains.losses(path, new)):

@@ -25,7 +25,7 @@ from livesteer.cli.console import console_link
 from livesteer.launch import LaunchError, LocalCluster, Pins
 from livesteer.launch.collecting import wait_until_saved
 from livesteer.launch.hosts import expand_numbers
-from livesteer.launch.local import holds_new_branch, load_saved
+from livesteer.launch.local import holds_new_branch, importing_beside, load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
@@ -40,6 +40,7 @@ SLOW_END_S = 5.0  # after which the user is told what the wait is for
 SLOW_ATTACH_S = 60.0  # after which the user is told that nothing has attached
 EXPORT_S = 10.0
 POLL_S = 0.1
+PROGRESS_S = 2.0
 
 
 class _Interrupted(BaseException):
@@ -62,6 +63,9 @@ class _Terminal:
         self.is_a_screen = (sys.stderr if wraps_a_command else sys.stdout).isatty()  # where `say` writes
         self._cluster, self._caught = cluster, deque[int](maxlen=64)
         self._ended_at = self._remark_at = math.inf
+        branch = cluster.cluster.branch
+        has_end = branch and (branch.until_step is not None or branch.until_time is not None)
+        self._progress_at = 0.0 if has_end else math.inf  # It next says how far a branch has come at this time.
         _on_signals((*END_SIGNALS, *WARNING_SIGNALS), lambda number, _: self._caught.append(number))
         if wraps_a_command:
             _on_signals([signal.SIGHUP], lambda *_: None)
@@ -82,6 +86,13 @@ class _Terminal:
                 self._cluster.signal_simulation(signal.SIGKILL)
             else:
                 self.end()
+        if time.monotonic() > self._progress_at and (branch := self._cluster.cluster.branch):
+            from livesteer.launch.what_if import describe
+
+            with suppress(SteeringError), self._cluster.connect(timeout=1.0) as run:
+                self.say(describe(status := run.status(), branch))
+                self._progress_at = math.inf if status.state in ("paused", "ended", "dead") else self._progress_at
+            self._progress_at = max(self._progress_at, time.monotonic() + PROGRESS_S)
         if time.monotonic() > self._remark_at:
             self._remark_at = math.inf
             self.say("Waiting for the simulation to end. Ctrl-C kills it.", err=True)
@@ -194,11 +205,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None
         given |= _as_last_time(folder, given["run_id"], ())
         if not (load_saved(folder, given["run_id"]).needs_mpi or find_mpiexec()):
             given["ranks"] = ranks  # a demo's history can be read with no MPI
-    # Agents import the simulation's own views and derived fields, so they look where its script does.
-    beside = [str(Path(word).resolve().parent) for word in command if word.endswith(".py")][:1]
-    if "-m" in command or not beside:
-        beside.append(str(Path.cwd()))
-    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *beside]))
+    click.get_current_context().with_resource(importing_beside(command))
     given["saltmarsh"] = None
     settings = {"shm_dir": str(shm_dir), "gather_dir": given.pop("gather_dir"), "allow_pause": given.pop("allow_pause")}
     cluster = LocalCluster(folder, settings=settings | given.pop("settings", {}), tentative=True, **given)

@@ -113,3 +113,6 @@ store_size = click.option(
     help="How much of records each gateway keeps, such as 500MB. The oldest go first.",
 )
 shm_dir = click.option("--shm-dir", type=FOLDER, default="/dev/shm", help="Each node's shared memory.")
+
+
+data = click.option("--data", type=FOLDER, help="The --data of the gateway or the log's members, if they had one.")

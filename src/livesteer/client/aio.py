@@ -8,6 +8,7 @@ import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from random import Random, SystemRandom
 from typing import TYPE_CHECKING, Any, Unpack
 
@@ -30,7 +31,6 @@ from livesteer.model.entries import (
     ALARM,
     CANCEL,
     DEFINE,
-    ENTRY_BYTES_MAX,
     FOLLOW,
     FORGET,
     GROUP,
@@ -48,13 +48,12 @@ from livesteer.model.extras import IS_LIGHT
 from livesteer.model.monitors import Monitor
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
-from livesteer.wire import api, blobs, codec, public
+from livesteer.wire import api, codec, public
 
 if TYPE_CHECKING:
     from livesteer.client.kept import Kept
 
 TIMEOUT_S = 10.0
-INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # A larger array is stored beside the log.
 _PAGE_ENTRIES = 1000  # A long history is fetched so many at a time.
 RECYCLED_BYTES = 24 << 20
 UPLOAD_BYTES_PER_S = 4 << 20  # The default timeout allows for an upload as slow as this.
@@ -312,6 +311,30 @@ class Run:
         """Those that the solver has saved, in the order of their steps. Each has a `step`, a `time` and a `path`."""
         return (await self._ask(api.ListCheckpoints(0), timeout)).checkpoints
 
+    async def branch(
+        self,
+        folder: str | os.PathLike[str],
+        *,
+        skip: Iterable[Any] = (),
+        add: Iterable[Any] = (),
+        until_step: int | None = None,
+        until_time: float | None = None,
+        timeout: float | None = None,
+    ) -> Any:
+        """Make a what-if in a new folder on this machine, and return it as a `WhatIf`, whose `start` runs it.
+
+        It repeats this run's commands at their steps, but for the indices in `skip`. Each of `add` is a step and an
+        (object, command, arguments), or a monitor in that form. It stands at `until_step` or `until_time`.
+        """
+        import livesteer  # Its WhatIf is from a layer above this one, and loads only now.
+        from livesteer.client import branches
+
+        asked, path = branches.checked(skip, until_step, until_time), Path(folder).expanduser().absolute()
+        added, arrays = await branches.additions(self, add, timeout)
+        fetch = partial(branches.fetch_backup, self.session)
+        await asyncio.to_thread(livesteer.WhatIf._make, path, asked, added, arrays, fetch)
+        return livesteer.WhatIf(path)._for_asyncio()
+
     async def schedules(self, timeout: float | None = None) -> list[api.Record]:
         """The schedules whose actions are still to run, in the order of the log."""
         records: list[api.Record] = []
@@ -555,7 +578,7 @@ class Run:
         """`parts` are the arguments within the call that may be uploaded, by the prefix of their uploads' names."""
         session = self.session
         places = {at + name: (args, name) for at, args in parts.items() for name in args}
-        large = _bulky({label: args[name] for label, (args, name) in places.items()})
+        large = arguments.bulky({label: args[name] for label, (args, name) in places.items()})
         arrays = {label: np.array(places[label][0].pop(places[label][1]), order="C") for label in large}
         size = sum(array.nbytes for array in arrays.values())
         data = arguments.encoded(call.args)  # Decoded below, so that a resend is the same whatever the caller changes.
@@ -652,15 +675,3 @@ def _whole_number(name: str, value: Any) -> int:
     if not isinstance(value, int | np.integer) or not 0 <= value < 1 << 62:
         raise BadRequest(f"{name} must be a whole number, 0 or more, not {value!r}")
     return int(value)
-
-
-def _bulky(args: dict[str, Any]) -> list[str]:
-    """The names of the arrays that have to travel apart from their command. Raises if they are too large."""
-    sizes = {name: value.nbytes for name, value in args.items() if isinstance(value, np.ndarray)}
-    large: dict[str, int] = {}
-    while sum(sizes.values()) > INLINE_BYTES_MAX and len(large) < blobs.UPLOADS_MAX:
-        name = max(sizes, key=sizes.__getitem__)
-        large[name] = sizes.pop(name)
-        blobs.check_size(name, large[name])
-    blobs.check_together(list(large.values()))
-    return list(large)

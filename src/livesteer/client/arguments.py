@@ -18,12 +18,14 @@ from livesteer.client.declared import Declared
 from livesteer.client.options import PutBack
 from livesteer.model import features
 from livesteer.model.coordinates import brief
+from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import BadRequest
 from livesteer.model.params import unrounded
 from livesteer.model.region import Region, load_geojson
 from livesteer.model.spec import ObjectSpec, Param
-from livesteer.wire import codec
+from livesteer.wire import blobs, codec
 
+INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # A larger array is stored beside the log.
 ARGS_BYTES_MAX = 4 << 20
 REGION_SUFFIXES = (".json", ".geojson")
 # What these arguments of built-in views and commands are, which their types don't say.
@@ -276,3 +278,15 @@ def _plain(name: str, value: Any, is_array: bool) -> Any:
     if array.dtype.kind in "mM":
         raise BadRequest(f"{name} is a date or duration; give it as a number, in the simulation's unit")
     return np.asarray(array) if is_array and not isinstance(value, np.generic) else array.tolist()
+
+
+def bulky(args: dict[str, Any]) -> list[str]:
+    """The names of the arrays that have to travel apart from their command. Raises if they are too large."""
+    sizes = {name: value.nbytes for name, value in args.items() if isinstance(value, np.ndarray)}
+    large: dict[str, int] = {}
+    while sum(sizes.values()) > INLINE_BYTES_MAX and len(large) < blobs.UPLOADS_MAX:
+        name = max(sizes, key=sizes.__getitem__)
+        large[name] = sizes.pop(name)
+        blobs.check_size(name, large[name])
+    blobs.check_together(list(large.values()))
+    return list(large)

@@ -19,6 +19,7 @@ from inspect import isawaitable, signature
 from queue import Empty, SimpleQueue
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar, Unpack
 
+import livesteer
 from livesteer.client import aio, compound, past, ticket
 from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.options import CommandOptions
@@ -314,6 +315,7 @@ class Run:
         self.can_steer = inner.can_steer
         self._known: dict[str, Object] = {}
         self._listed_at = 0.0
+        self.after_closing: Callable[[], object] = bool  # A branch that was started for it ends its processes.
 
     @property
     def timeout(self) -> float:
@@ -457,6 +459,24 @@ class Run:
             self.objects(timeout)
         return self._worker.call(self._inner.tracked, object, name, order=order, **how)
 
+    def branch(
+        self,
+        folder: str | os.PathLike[str],
+        *,
+        skip: Iterable[Any] = (),
+        add: Iterable[Any] = (),
+        until_step: int | None = None,
+        until_time: float | None = None,
+        timeout: float | None = None,
+    ) -> livesteer.WhatIf:
+        """Make a what-if in a new folder on this machine, and return it as a `WhatIf`, whose `start` runs it.
+
+        It repeats this run's commands at their steps, but for the indices in `skip`. Each of `add` is a step and an
+        (object, command, arguments), or a monitor in that form. It stands at `until_step` or `until_time`.
+        """
+        ends = {"until_step": until_step, "until_time": until_time, "timeout": timeout}
+        return livesteer.WhatIf(self._worker.call(self._inner.branch, folder, skip=skip, add=add, **ends).folder)
+
     cancel = _sending(aio.Run.cancel)
     define = _sending(aio.Run.define)
     forget = _sending(aio.Run.forget)
@@ -485,6 +505,7 @@ class Run:
                     self._worker.call(self._inner.close)
             finally:
                 self._worker.stop()
+                self.after_closing()
 
     def __enter__(self) -> Run:
         return self

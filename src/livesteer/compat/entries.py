@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from livesteer.model.entries import RAN, Command, Outcome, Script
+from livesteer.model.entries import RAN, Command, Outcome, Script, cure_for
 from livesteer.model.spec import name_in
 
 _PART = re.compile(r"command (\d+) of \d+: ")
@@ -38,10 +38,10 @@ def timed_actions(script: Script, schedules: Mapping[int, Command]) -> list[Outc
     return [it for it in script.actions.values() if it.index in timed and it.status in RAN]
 
 
-def cannot_repeat_timed(indices: list[int]) -> str:
+def cannot_repeat_timed(indices: list[int], is_replay: bool) -> str:
     return (
         f"the action of command {indices[0]} can't be repeated exactly: an earlier release ran it in apply if "
         "that was given the time, and otherwise in publish, and its log doesn't say which. Start from a "
-        "checkpoint after that action. Or, if apply had no time then, give it none. If it had, say so with "
-        f"LIVESTEER_REVISE={','.join(map(str, indices))}"
+        "checkpoint after that action. Or, if apply had no time then, give it none. If it had, "
+        + cure_for(indices, is_replay)
     )

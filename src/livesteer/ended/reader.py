@@ -58,7 +58,7 @@ class Reader:
 
     def __init__(self, log: CommandLog, source: Source) -> None:
         self.run_id = log.branch or log.run_id
-        self.welcome = api.Session(0, self.run_id, "", False, log.birth, parent_run_id=log.run_id if log.branch else "")
+        self.welcome = api.Session(0, self.run_id, "", False, log.birth, parent_run_id=log.parent)
         cluster = Cluster(self.run_id, "", [GatewayPlace("", "")], [], [], silence_s=0.0)  # It waits for no node.
         children = Children(cluster, self)
         self._log, self._run_state = log, RunState(children, cluster)

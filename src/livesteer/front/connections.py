@@ -393,7 +393,7 @@ class Connections:
             gateway.lag_s,
             gateway.log.lineage if gateway.log.epoch else None,
             OURS,
-            gateway.log.run_id if gateway.log.branch else "",
+            gateway.log.parent,
         )
 
     def sweep(self) -> None:

@@ -11,6 +11,7 @@ from typing import cast
 from aiohttp import web
 
 from livesteer.front import http, routes
+from livesteer.front.backup import BackupRoute
 from livesteer.front.bulk import BulkFront
 from livesteer.front.connections import Connection, Connections, Inner, Limits
 from livesteer.front.console import ConsoleRoutes
@@ -46,6 +47,7 @@ class Front:
         self._bulk = BulkFront(gateway, self._admit_stream)
         app = routes.make_app()
         app.router.add_get(http.OBJECT + "/gather", TarRoute(gateway).handle, allow_head=False)
+        app.router.add_get("/api/backup", BackupRoute(gateway, self.folder).handle, allow_head=False)
         GisRoutes(gateway).add_to(app)
         ConsoleRoutes(gateway).add_to(app)
         self._runner = web.AppRunner(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import time
+from copy import copy
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
@@ -45,6 +46,7 @@ from livesteer.model.entries import (
 )
 from livesteer.model.errors import BadRequest, Unauthorized
 from livesteer.model.footprint import is_line
+from livesteer.model.monitors import Monitors
 from livesteer.model.units import units_of
 from livesteer.wire import api, blobs, codec
 
@@ -81,6 +83,29 @@ class BodyEncoder:
         if len(body) > ENTRY_BYTES_MAX:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
         return command, body
+
+    def additions(self, user: str, asked: list[api.Addition]) -> list[Command]:
+        """As a branch is to log them. That has no budget while it catches up, and other monitors than this run has."""
+        made: list[Command] = []
+        encoder, run_state = copy(self), copy(self._run_state)
+        encoder._run_state, run_state.budget = run_state, lambda: math.inf
+        definitions = {it.name: it for it in run_state.monitors.of(DEFINE)}
+        run_state.monitors = Monitors(definitions)
+        run_state.monitors_after = lambda _: [(0, it) for it in made if not it.key and it.name in MONITOR_KINDS]
+        for place, it in enumerate(asked, 1):
+            try:
+                if not (it.call.object or it.call.command in (DEFINE, TRACK, RECORD, ALARM, FOLLOW)):
+                    raise BadRequest("only a command of an object, a `follow` or a monitor can be added")
+                command = encoder._command(it.call, it.uploads)
+                if not command.key and command.name in MONITOR_KINDS:
+                    monitors.check_name(run_state, command)
+                command = replace(command, format=FORMAT, user=user, logged_at=time.time(), cost_us=0, at_step=it.step)
+                if len(codec.encode(command)) > ENTRY_BYTES_MAX:
+                    raise BadRequest(f"a command may take {ENTRY_BYTES_MAX} bytes")
+            except BadRequest as error:
+                raise BadRequest(f"addition {place} of {len(asked)}: {error}") from None
+            made.append(command)
+        return made
 
     def _command(self, call: api.Call, uploads: list[Blob]) -> Command:
         if call.object:

@@ -95,7 +95,7 @@ class Commands:
                 raise BadRequest(objection)
             self._check_basis(request)
             made = self._bodies.make(caller.user, request)
-            if self._log.branch:
+            if (branching := self._log.branching) and not branching.takes_over:
                 self._recorder.refuse_if_late(made[0])
             command, body = made
             if not command.key and command.name == CANCEL:
@@ -141,6 +141,11 @@ class Commands:
             cancels = command.args["index"] if own.kind == CANCEL else 0
             load = blobs.load_of(command.uploads)
             self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, own, action, cancels))
+
+    def additions(self, caller: Caller, request: api.CheckAdditions) -> api.Additions:
+        if not caller.can_steer:
+            raise Unauthorized(f"the token of {caller.user} may watch, but not make a branch")
+        return api.Additions(request.id, self._bodies.additions(caller.user, request.additions))
 
     def _expect_monitor(self, name: tuple[str, int], command: Command, respond: Respond) -> Respond:
         """Its sender's next command may count on it, without waiting for its ack."""

@@ -368,7 +368,7 @@ class Gateway:
                 return await self._kept_maps.answer(caller, request)
             case api.Await():
                 outcome = await self._tickets.outcome(caller, request)
-                is_ahead = bool(self.log.action_of(outcome.index)) and outcome.index in self.log.with_orders
+                is_ahead = bool(self.log.action_of(outcome.index)) and self.log.may_run_out_of_turn(outcome.index)
                 return api.Done(request.id, self.log.attempt, outcome, is_ahead)
             case api.Describe():
                 return await listings.objects(self.recorder, self.past, request)
@@ -386,6 +386,8 @@ class Gateway:
                 specs = await listings.known_objects(self.run_state, self.past) if needs_specs else {}
                 async with self._histories:
                     return await read_history(self.log, self.run_state, specs, request)
+            case api.CheckAdditions():
+                return self.commands.additions(caller, request)
             case api.ListCheckpoints():
                 await self.log.refresh()
                 return api.CheckpointList(request.id, self.log.checkpoints)

@@ -86,8 +86,11 @@ async def records_of(log: CommandLog, indices: list[int], with_actions: bool = T
     records = []
     for index, _, saved in found:
         by, own = commands[index], log.at_end(saved) if saved else None
-        if not by.key and by.args.get("ahead") and (ran := log.action_of(index)) and ran.step is not None:
-            own = replace(log.at_end(ran), action=False)
+        if by.at_step is not None or (not by.key and by.args.get("ahead")):  # It runs out of turn.
+            if (ran := log.action_of(index)) and ran.step is not None:
+                own = replace(log.at_end(ran), action=False)
+            elif by.at_step is not None and own and own.status == "applied":
+                own = None
         records.append(api.Record(index, by, None if own and own.is_provisional else own))
         if outcome := actions.get(index):
             action = replace(by.parts[0], user=by.user, client=by.client, seq=by.seq, logged_at=by.logged_at)

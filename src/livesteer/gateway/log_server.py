@@ -61,14 +61,7 @@ class LogServer:
                 reached = await self._hear_out()
                 await self._recorder.weigh_checkpoint(request.progress)
                 attempt = await log.begin_attempt(
-                    request.nonce,
-                    request.progress,
-                    request.skip,
-                    request.after,
-                    reached,
-                    request.revise,
-                    request.begun,
-                    request.keep,
+                    request.nonce, request.progress, request.after, reached, request.begun
                 )
                 self._recorder.run_state.expect_ranks(attempt)
                 return tree.Granted(attempt)
@@ -86,7 +79,6 @@ class LogServer:
         raise Unavailable(f"{type(request).__name__} is not a request")
 
     async def _page(self, request: tree.Fetch) -> tree.Page:
-        """The log as the attempt is to repeat it, so with the skips that it has yet to come to."""
         log = self._log
         await log.refresh(reserved=True)
         saved = log.saved
@@ -95,14 +87,11 @@ class LogServer:
         known = await log.outcomes(request.after, count) if count > 0 else []
         if len(known) < count:
             entries = entries[: len(known)]
-        known = [it.as_skipped() if it.index in log.skipping else it for it in known]
-        script = Script.of(self._cluster.origin, entries, known, [*log.skipped, *log.skipping])
-        script.skipping = sorted(log.skipping)
+        script = Script.of(self._cluster.origin, entries, known, log.skipped, bool(log.branch))
         if request.actions_from is not None:
-            undone = {*log.skipping, *log.skipping.values()}
-            script.actions = {at: it for at, it in log.actions_from(request.actions_from).items() if at not in undone}
-            for index in script.actions.keys() & log.with_orders:
-                script.firings[index] = codec.decode_command((await log.entries(index - 1, 1))[0].body)
+            script.actions, script.branching = log.actions_from(request.actions_from), log.branching
+            for index in (script.actions.keys() & log.with_orders).union(log.added):
+                script.out_of_turn[index] = codec.decode_command((await log.entries(index - 1, 1))[0].body)
             script.of_format_1 = await log.saved_in_format_1() if known else 0
         script.unsure, script.upgraded = log.unsure, log.upgraded
         script.holds, script.retried_after = log.holds, log.retried_after

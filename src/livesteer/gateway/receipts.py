@@ -111,8 +111,8 @@ class ReceiptCollector:
             self._actions_seen = 0
 
     def _goes_ahead(self, action: Receipt) -> bool:
-        """An alarm's firing has no outcome of its own until the entries before it have been repeated."""
-        return action.fate in _PLANS or action.index in self._log.with_orders
+        """One that runs out of turn has no outcome of its own until the entries before it have been repeated."""
+        return action.fate in _PLANS or self._log.may_run_out_of_turn(action.index)
 
     def _after(self) -> tuple[int, int]:
         return self._log.saved, self._actions_saved

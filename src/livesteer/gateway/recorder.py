@@ -86,6 +86,8 @@ class Recorder:
     def refuse_if_late(self, command: Command) -> None:
         """In a branch, a new command follows all those of its parent, and nobody means it to wait long for that."""
         log, step = self._log, self.run_state.reached
+        if self.run_state.paused:
+            return
         if self._repeated[0] != log.attempt:
             raise Unavailable("this gateway has yet to read how far the branch repeats its parent's commands")
         until = max(self._repeated[1], log.acted_step)
@@ -182,9 +184,10 @@ class Recorder:
 
     async def outcome(self, index: int) -> Outcome:
         log = self._log
-        if log.attempt > 1 and index in log.with_orders:  # An alarm's firing may run ahead of its turn.
+        turn = math.inf if index in log.added and index not in log.skipped else index  # An addition's says nothing.
+        if log.attempt > 1 and log.may_run_out_of_turn(index):
             await self.until(
-                lambda: log.action_of(index) or log.saved >= index or self.ended or self.dead or self.broken
+                lambda: log.action_of(index) or log.saved >= turn or self.ended or self.dead or self.broken
             )
             if (action := log.action_of(index)) and action.step is not None:
                 return replace(log.at_end(action), action=False)
@@ -193,7 +196,7 @@ class Recorder:
             raise Unavailable(self.broken)
         if log.saved < index:
             await log.refresh()  # a later attempt may have begun at another gateway
-        if log.saved >= index and (outcome := await self._saved_outcome(index)):
+        if log.saved >= turn and (outcome := await self._saved_outcome(index)):
             return outcome
         if self.ended:
             return Outcome(index, None, "not_applied", error="the run ended first; it applies if the run is resumed")

@@ -1,125 +1,210 @@
-"""A what-if: a new run whose log starts as a copy of another's, less the commands that it skips.
+"""Making a branch's folder: a new run whose log starts from a backup of another's, as log/branch.py changes it.
 
-It has its own id, secret, ports, tokens and checkpoint, and only reads the other's folder. Its log's hashes still start
-from the first run's id, so the checkpoints of their common past fit both.
+A what-if has its own id, secret, ports, tokens and checkpoint, and only reads its parent. A branch that takes over has
+its parent's id, addresses and tokens, so that clients go on as they would after a resume.
 """
 
 from __future__ import annotations
 
 import asyncio
+import os
 import secrets
 import shutil
-from collections.abc import Sequence
+import sqlite3
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from livesteer.client.places import load_connection
-from livesteer.launch import checkpoints
+from livesteer.front import tokens
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
     CONNECTION,
     issue_owner_token,
+    new_identity,
     private_folder,
-    sync_files,
     write_cluster,
     write_connection,
     write_json,
+    write_private,
 )
-from livesteer.launch.local import HOST, SAVED, load_saved
+from livesteer.launch.local import HOST, SAVED, Saved, load_saved
+from livesteer.launch.moving import Move, laid_out_after
 from livesteer.launch.plan import count_up_from, plan_cluster
 from livesteer.launch.topology import write_hosts
-from livesteer.log import export_run, restoring
+from livesteer.log import branch, export_run, restoring
 from livesteer.log.disk import sync_tree
 from livesteer.log.opening import with_credentials_in
+from livesteer.log.rules import Draft
 from livesteer.log.script import WholeLog
+from livesteer.log.settings import settings_in
 from livesteer.model.cluster import Branch, Cluster, LogPlace, load_cluster, split_address
+from livesteer.model.entries import Checkpoint, Progress
 from livesteer.model.errors import UsageError
 from livesteer.past.backups import add_past, last_attempt_in, unpack_shares
-from livesteer.rank.log.takeover import note_attempt
+from livesteer.rank.log.takeover import attempt_in, check_not_replaced, note_attempt, replaced_file, started_file
+from livesteer.wire import codec, packed
+
+_CHECKPOINTS = "checkpoints"  # in a branch's folder
+_PROGRESS_BYTES_MAX = 256 << 20
 
 
-class Branched(NamedTuple):
-    cluster: Cluster
-    checkpoint: Path | None  # its own copy
-    step: int | None  # of that, if it is known
+def from_connection(
+    folder: Path, wish: branch.Wish, arrays: Mapping[str, bytes], fetch: Callable[[Path], None]
+) -> None:
+    """For this machine. `fetch` writes the parent's backup, and `arrays` are those of the additions, by digest."""
+    with _filling(folder):
+        fetch(backup := folder / "backup")
+        with Claims() as claims:
+            cluster = plan_cluster(["node0"], [HOST], [], claims.port, LogPlace(), **settings_in(backup))
+        _save_local(folder, Saved(_seed(folder, cluster, wish, arrays, None), 1, None, []))
 
 
-def make_branch(
-    parent: Path, folder: Path, checkpoint: Path | None, skip: Sequence[int], data: Path | None, port: int | None
-) -> Branched:
-    """If it fails, `folder` is left as it was."""
-    old, existed = load_cluster(parent), folder.exists()
-    if existed and any(folder.iterdir()):
-        raise UsageError(f"{folder} is not empty; name a new folder for the branch")
+def from_folder(
+    parent: Path,
+    folder: Path,
+    wish: branch.Wish,
+    arrays: Mapping[str, bytes],
+    checkpoint: Path | None = None,
+    data: Path | None = None,
+    port: int | None = None,
+) -> None:
+    """On the parent's hosts. It needs none of the parent's roles, and a take-over needs them to have ended."""
+    old = load_cluster(parent)
     if checkpoint and folder.is_relative_to(checkpoint):
         raise UsageError(f"{folder} is inside the checkpoint, which is to be copied there; name another folder")
+    with _filling(folder), ExitStack() as stack:
+        if wish.takes_over:
+            stack.enter_context(_replacing(parent, old, folder))
+        asyncio.run(export_run(parent, folder / "backup", data, add_past=add_past, doubts_copy=wish.takes_over))
+        cluster = with_credentials_in(parent, old)
+        if wish.takes_over:
+            cluster = replace(cluster, secret=new_identity()[1], written_in="")
+            cluster = laid_out_after([old], cluster) if old.layout.id else cluster
+            shutil.copytree(parent / tokens.FOLDER_NAME, folder / tokens.FOLDER_NAME)
+            valid = [it for it in tokens.permits(parent) if it.adopted and not tokens.is_put_back(parent, it)]
+            tokens.mark(folder, valid, in_doubt=False)
+        else:
+            cluster = _laid_out_like(cluster, port)
+        begun = attempt_in(started_file(parent, old.run_id)) * wish.takes_over
+        cluster = _seed(folder, cluster, wish, arrays, checkpoint, begun)
+        if (parent / SAVED).exists() and (saved := load_saved(parent)).cluster.run_id == old.run_id:
+            return _save_local(folder, replace(saved, cluster=cluster, saltmarsh=_with_own_files(saved, folder)))
+        before = load_connection(parent) if (parent / CONNECTION).exists() else None
+        scheme = before.gateways[0].partition(":")[0] if before else "http"
+        urls = [f"{scheme}://{place.public}" for place in cluster.gateways]
+        token = issue_owner_token(folder, resumed=True)
+        write_connection(folder, urls, token, Path(before.ca) if before and before.ca else None, cluster.run_id)
+        write_hosts(folder, cluster)
+        write_cluster(folder, cluster)
+
+
+@contextmanager
+def _filling(folder: Path) -> Iterator[None]:
+    """If that fails, the folder is left as it was."""
+    made = next((it for it in [*folder.parents[::-1], folder] if not it.exists()), None)
+    if not made and not (folder.is_dir() and not any(folder.iterdir())):
+        raise UsageError(f"{folder} is not empty; name a new folder for the branch")
     try:
-        return _fill(parent, old, private_folder(folder), checkpoint, skip, data, port)
+        private_folder(folder)
+        yield
     except BaseException:
         shutil.rmtree(folder, ignore_errors=True)
-        if existed:
+        for it in [it for it in folder.parents if made and it.is_relative_to(made)]:
+            with suppress(OSError):  # Another branch may be in it by now.
+                it.rmdir()
+        if not made:
             private_folder(folder)
         raise
 
 
-def _fill(
-    parent: Path,
-    old: Cluster,
-    folder: Path,
-    checkpoint: Path | None,
-    skip: Sequence[int],
-    data: Path | None,
-    port: int | None,
-) -> Branched:
-    found = list(checkpoints.find(checkpoint)) if checkpoint else []  # first, so that the log's copy is no older
-    asyncio.run(export_run(parent, backup := folder / "backup", data, add_past=add_past))
-    chosen = _first_that_fits(found, backup, skip)
-    copy = chosen.copy_into(folder / checkpoints.FOLDER) if chosen else None
-    if chosen and copy and copy.is_file() and (copied := next(checkpoints.find(copy))).progress != chosen.progress:
-        chosen = copied
-    if chosen and (chosen not in found or not chosen.progress):  # A live solver may have saved again since the export.
-        backup.unlink()
-        asyncio.run(export_run(parent, backup, data, add_past=add_past))
-        _first_that_fits([chosen], backup, skip)
-    cluster = _laid_out_like(with_credentials_in(parent, old), port)
-    seed = asyncio.run(restoring.make_seed(backup, folder, None, last_attempt_in(backup), cluster.run_id, skip))
+@contextmanager
+def _replacing(parent: Path, old: Cluster, folder: Path) -> Iterator[None]:
+    """No attempt can begin in the parent from here on, so a gateway that is started there acks nothing."""
+    with Claims() as claims:
+        claims.folder(parent)
+        check_not_replaced(parent, old.run_id)
+        write_private(note := replaced_file(parent, old.run_id), os.fsencode(folder))
+        try:
+            Move(parent, old, ()).check(keeps_etcd=False)
+            yield
+        except BaseException:
+            note.unlink()
+            raise
+        # A job that is only frozen then writes no checkpoint over one of the branch's.
+        note_attempt(parent, old.run_id, attempt_in(started_file(folder, old.run_id)) + 1)
+
+
+def _seed(
+    folder: Path, cluster: Cluster, wish: branch.Wish, arrays: Mapping[str, bytes], given: Path | None, begun: int = 0
+) -> Cluster:
+    """Makes the log's seed from the backup in the folder, and copies the checkpoint. Returns the cluster with those."""
+    whole = WholeLog.read(backup := folder / "backup")
+    branch.check(past := whole.past(), wish)
+    control = past.state.control
+    last, attempt = past.last(wish), max(control.attempt, last_attempt_in(backup), begun)
+    copy, listed = _copy_checkpoint(past, wish, last, given, folder / _CHECKPOINTS)
+    with closing(sqlite3.connect(f"{backup.as_uri()}?vfs=unix-none", uri=True)) as database:
+        stored = [it for (it,) in database.execute("SELECT record FROM records ORDER BY position")]
+        log = WholeLog(whole.run_id, stored := list(branch.cut(stored, whole.run_id, last)))
+        (draft := Draft(log.state)).checkpoints = [listed] if listed else []
+        branch.begin(draft, log.past(), wish, cluster.run_id, control.branch or whole.run_id, attempt)
+        stored.append(draft.record(0) or b"")
+        if (progress := copy and _progress_in(copy)) or not copy:
+            WholeLog(whole.run_id, stored).replay(progress or None)  # It is checked as the first attempt's will be.
+        with database:
+            database.execute("DELETE FROM snapshots")
+            database.executemany("REPLACE INTO records (position, record) VALUES (?, ?)", enumerate(stored, 1))
+        for digest in arrays.keys() - packed.digests(backup):
+            packed.pack(database, digest, arrays[digest])
+    seed = asyncio.run(restoring.make_seed(backup, folder, cluster if wish.takes_over else None, attempt))
     unpack_shares(backup, folder, cluster.run_id)
     backup.unlink()
-    revisable = seed.restore.head if skip else old.branch.revisable if old.branch else 0
-    cluster = replace(cluster, restore=seed.restore, branch=Branch(old.origin, revisable))
     note_attempt(folder, cluster.run_id, seed.attempt)
-    token = issue_owner_token(folder, resumed=False)
-    if (parent / SAVED).exists() and (saved := load_saved(parent)).cluster.run_id == old.run_id:
-        options = _with_own_files(saved.saltmarsh, folder)
-        write_json(folder / SAVED, replace(saved, cluster=cluster, saltmarsh=options, is_new_branch=True))
-        sync_files(folder, SAVED)
-    else:
-        before = load_connection(parent) if (parent / CONNECTION).exists() else None
-        scheme = before.gateways[0].partition(":")[0] if before else "http"
-        urls = [f"{scheme}://{place.public}" for place in cluster.gateways]
-        write_connection(folder, urls, token, Path(before.ca) if before and before.ca else None, cluster.run_id)
-        write_hosts(folder, cluster)
-    sync_tree(private_folder(folder / checkpoints.FOLDER))
-    write_cluster(folder, cluster)
-    return Branched(cluster, copy, chosen.progress.step if chosen and chosen.progress else None)
+    sync_tree(private_folder(folder / _CHECKPOINTS))
+    step = listed.step if listed else progress.step if progress else None
+    made = Branch(
+        whole.run_id, 0, str(copy.relative_to(folder)) if copy else "", step, wish.until_step, wish.until_time
+    )
+    has_end = wish.until_step is not None or wish.until_time is not None
+    return replace(cluster, restore=seed.restore, branch=made, allow_pause=cluster.allow_pause or has_end)
 
 
-def _first_that_fits(
-    found: list[checkpoints.Checkpoint], backup: Path, skip: Sequence[int]
-) -> checkpoints.Checkpoint | None:
-    """A replay makes the same checks as the branch's first attempt will."""
-    for it in found:
-        try:
-            if it.progress:
-                WholeLog.read(backup).replay(it.progress, skip)
-            return it
-        except UsageError as error:
-            if it is found[-1]:
-                raise UsageError(f"{error}. With no --checkpoint, a branch starts from the beginning") from None
-    WholeLog.read(backup).replay(None, skip)
+def _copy_checkpoint(
+    past: branch.Past, wish: branch.Wish, last: int, given: Path | None, into: Path
+) -> tuple[Path | None, Checkpoint | None]:
+    """The newest listed one that fits and can be read, within `given`. If that holds none, it is copied as it is."""
+    is_listed = not given or any(Path(it).resolve().is_relative_to(given) for it in past.state.checkpoints)
+    for it in past.choices(wish, last) if is_listed else ():
+        if not given or Path(it.path).resolve().is_relative_to(given):
+            try:
+                return (copy := _copy(Path(it.path), into / Path(it.path).name)), replace(it, path=str(copy))
+            except (FileNotFoundError, PermissionError, NotADirectoryError, shutil.Error):  # It may have been pruned.
+                shutil.rmtree(into, ignore_errors=True)
+    if given and is_listed:
+        raise UsageError(f"no checkpoint in {given} is from before the branch's first skip, first addition and end")
+    return given and _copy(given, into if given.is_dir() else into / given.name), None
+
+
+def _copy(source: Path, target: Path) -> Path:
+    private_folder(target.parent)
+    return Path(shutil.copytree(source, target) if source.is_dir() else shutil.copy(source, target))
+
+
+def _progress_in(path: Path) -> Progress | None:
+    """If the file is just what `checkpoint()` returned. Any other is opaque, and `attach` is the one to check it."""
+    with suppress(*codec.DECODE_ERRORS):
+        if path.is_file() and path.stat().st_size <= _PROGRESS_BYTES_MAX:
+            progress: Progress = codec.decoder(Progress).decode(path.read_bytes())
+            return progress if progress.run_id else None
     return None
+
+
+def _save_local(folder: Path, saved: Saved) -> None:
+    write_json(folder / SAVED, replace(saved, is_new_branch=True))
+    write_cluster(folder, saved.cluster)
 
 
 def _laid_out_like(old: Cluster, port: int | None) -> Cluster:
@@ -140,8 +225,8 @@ def _laid_out_like(old: Cluster, port: int | None) -> Cluster:
     return replace(old, layout=layout, written_in="", **{name: getattr(new, name) for name in own})
 
 
-def _with_own_files(options: list[str], folder: Path) -> list[str]:
+def _with_own_files(saved: Saved, folder: Path) -> list[str]:
     """Saltmarsh's options, of which the last one given wins."""
-    logs_steps = any(it.startswith("--step-log") for it in options)
-    own = ["--checkpoint-dir", str(folder / checkpoints.FOLDER)]
-    return [*options, *own, *["--step-log", str(folder / "steps.log")] * logs_steps]
+    logs_steps = any(it.startswith("--step-log") for it in saved.saltmarsh)
+    own = ["--checkpoint-dir", str(folder / "saltmarsh-checkpoints")]
+    return [*saved.saltmarsh, *own, *["--step-log", str(folder / "steps.log")] * logs_steps]

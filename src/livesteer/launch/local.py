@@ -7,9 +7,9 @@ import os
 import re
 import signal
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import KW_ONLY, dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -73,6 +73,20 @@ def load_saved(folder: Path, run_id: str | None = None) -> Saved:
         return msgspec.json.decode((place / SAVED).read_bytes(), type=Saved)
     except (OSError, msgspec.DecodeError) as error:
         raise UsageError(f"{place} holds no local run to resume: {error}") from error
+
+
+@contextmanager
+def importing_beside(command: Sequence[str]) -> Iterator[None]:
+    """The roles import the simulation's own views and derived fields. Those started here look where its script does."""
+    beside = [str(Path(word).resolve().parent) for word in command if word.endswith(".py")][:1]
+    if "-m" in command or not beside:
+        beside.append(str(Path.cwd()))
+    before = os.environ.get("PYTHONPATH")
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [before, *beside]))
+    try:
+        yield
+    finally:
+        os.environ.pop("PYTHONPATH") if before is None else os.environ.update(PYTHONPATH=before)
 
 
 def holds_new_branch(folder: Path) -> bool:
@@ -254,7 +268,10 @@ class LocalCluster:
 
     def env(self, node: str = "node0") -> dict[str, str]:
         """The environment for a rank on `node`."""
-        return {**os.environ, "LIVESTEER_DIR": str(self.folder), "LIVESTEER_NODE": node}
+        own = {"LIVESTEER_DIR": str(self.folder), "LIVESTEER_NODE": node}
+        if self.cluster.branch and self.cluster.branch.checkpoint:
+            own["LIVESTEER_CHECKPOINT"] = str(self.folder / self.cluster.branch.checkpoint)
+        return {name: it for name, it in os.environ.items() if name != "LIVESTEER_CHECKPOINT"} | own
 
     def start_saltmarsh(
         self, options: Sequence[str] = (), ranks: int | None = None, resume: bool = False, name: str = SIMULATION

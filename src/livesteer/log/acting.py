@@ -87,7 +87,7 @@ class Acting(Struct):
             moves = [next((it for it in self.moves.get(at, ())[::-1] if it.index == index), None) for at in subjects]
             is_schedule = any([it.kind == SCHEDULE for it in moves if it])
             for move in filter(None, moves):
-                if is_schedule if outcome.action else not move.outcome:
+                if (is_schedule and outcome.action) or not move.outcome:
                     move.outcome = outcome
             if not (is_schedule or outcome.action):
                 del self.awaited[index]

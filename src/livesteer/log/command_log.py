@@ -337,15 +337,7 @@ class CommandLog(Committed):
         )
 
     async def begin_attempt(
-        self,
-        nonce: str,
-        progress: Progress | None,
-        skip: Sequence[int],
-        after: int = 0,
-        reached: int = -1,
-        revise: Sequence[int] = (),
-        begun: int = 0,
-        keep: Sequence[int] = (),
+        self, nonce: str, progress: Progress | None, after: int = 0, reached: int = -1, begun: int = 0
     ) -> int:
         """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce.
 
@@ -359,9 +351,7 @@ class CommandLog(Committed):
             if begun > (before := draft.control).attempt and clip(nonce) not in before.nonces:
                 draft.control = replace(before, attempt=begun, nonces=())
             try:
-                return await resume.begin_attempt(
-                    draft, self._history, clip(nonce), progress, list(skip), reached, revise, keep
-                )
+                return await resume.begin_attempt(draft, self._history, clip(nonce), progress, reached)
             except SteeringError:
                 draft.control = before
                 raise
@@ -387,14 +377,6 @@ class CommandLog(Committed):
     async def set_topology(self, topology: Topology) -> Topology:
         """Returns the one that stands, which is the first to be offered for each version."""
         return await self._enqueue(lambda draft: draft.set_topology(topology), alone=True, reserved=True)
-
-    async def begin_branch(self, run_id: str, skip: Sequence[int]) -> None:
-        """Makes a copy of a backup another run's, which never applies these commands."""
-
-        async def decide(draft: Draft) -> None:
-            await resume.begin_branch(draft, self._history, run_id, list(skip))
-
-        await self._enqueue(decide, alone=True)
 
     async def begin_epoch(self, attempt: int, others: Sequence[Restore] = ()) -> Restore:
         """Makes a copy of a backup the start of a log. The run is known to have had this attempt, and those restores.

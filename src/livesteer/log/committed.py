@@ -10,7 +10,7 @@ from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Damaged, tag_of
 from livesteer.log.state import State
 from livesteer.log.store import Store
 from livesteer.model.cluster import Topology
-from livesteer.model.entries import ENTRY_BYTES_MAX, Checkpoint, Entry, Hold, Outcome, Progress
+from livesteer.model.entries import ENTRY_BYTES_MAX, Branching, Checkpoint, Entry, Hold, Outcome, Progress
 from livesteer.model.lineage import Lineage
 
 logger = logging.getLogger(__name__)
@@ -140,6 +140,23 @@ class Committed:
         return self._state.control.kept
 
     @property
+    def branching(self) -> Branching | None:
+        return self._state.branching
+
+    @property
+    def parent(self) -> str:
+        """The id of the run that this one is a branch of. Earlier releases' logs know only the first of its line."""
+        return (self.branching.parent or self._history.run_id) if self.branching else ""
+
+    @property
+    def added(self) -> tuple[int, ...]:
+        return self._state.control.added
+
+    def may_run_out_of_turn(self, index: int) -> bool:
+        """If it does, its action's outcome stands for its own."""
+        return index in self.added or index in self.with_orders
+
+    @property
     def retried_after(self) -> int:
         return self._state.control.retried_after
 
@@ -170,10 +187,6 @@ class Committed:
     def last_step(self) -> int | None:
         """At which the attempt closed."""
         return self._state.control.last_step
-
-    @property
-    def skipping(self) -> dict[int, int]:
-        return self._state.control.skipping
 
     @property
     def scheduled(self) -> set[int]:

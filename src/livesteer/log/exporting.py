@@ -48,6 +48,15 @@ async def export(log: CommandLog, path: str | Path) -> None:
     await _copy(_Source(log.store), log.run_id, Path(path), [], None)
 
 
+async def export_live(
+    log: CommandLog, cluster: Cluster, folder: Path, data: Path, path: Path, add_past: AddPast
+) -> None:
+    """As `export_run`, by a gateway whose own data are in `data`."""
+    await log.refresh()
+    past = partial(add_past, cluster, [data.parent, folder / "runs" / cluster.run_id])
+    await _copy(_Source(log.store, log.head), log.run_id, path, [data / blobs.FOLDER], cluster, True, past, folder)
+
+
 async def export_run(
     folder: str | Path,
     path: str | Path,

@@ -19,6 +19,7 @@ from livesteer.model.cluster import Topology
 from livesteer.model.entries import (
     FORMAT,
     LOST,
+    Branching,
     Checkpoint,
     Command,
     Entry,
@@ -78,7 +79,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     budget_over: str = ""  # the `Cluster.budget_id` of the start in which `budget` was set
     passed: tuple[tuple[int, int], ...] = ()  # (first index, last index) that a resume had to repeat, up to a closing's
     holds: tuple[Hold, ...] = ()
-    # The skips that this attempt has yet to come to, each with the schedule that its entry had cancelled, or 0.
+    # An earlier release's resume had yet to come to these skips. Each has the schedule that its entry cancelled, or 0.
     skipping: dict[int, int] = {}
     topology: Topology | None = None  # after the newest replacement of a host
     abandoned: int = 0  # an attempt that has lost a node for good, so the next need not wait for its end
@@ -92,15 +93,28 @@ class Control(Struct, frozen=True, omit_defaults=True):
     # For each attempt since the first track, record or alarm: its number, and the attempt and step of its checkpoint.
     origins: tuple[tuple[int, int, int], ...] = ()
     retested: frozenset[int] = frozenset()  # Alarms' firings that were skipped with what may have caused them.
-    kept: frozenset[int] = frozenset()  # Those that a resume has kept, though it skipped what may have caused them.
+    kept: frozenset[int] = frozenset()  # An earlier release's resume kept these, though it skipped a possible cause.
     reopened: int = 0  # The entries up to this one are from before the newest skip or branch, and so for other values.
     changes: tuple[tuple[int, int], ...] = ()  # What `reopened` has been, each with the first step that skips changed.
-    # By each skipped entry that had changed the run: the last attempt that had it, and the first step that it changed.
+    # Earlier releases kept this in place of `branched`, with a pair for each skipped entry that had changed the run.
     undoing: dict[int, tuple[int, int]] = {}
     parted: tuple[int, int] | None = None  # Format 5 kept one such pair, for all the skips of a branch.
     revoked: frozenset[str] = frozenset()  # the digests of tokens, which no copy of the run's folder can bring back
     of_gap: Lineage | None = None  # as the newest Gap left it, whose entries are from its checkpoint's epochs
     retried_after: int = 0  # The lowest skip since format 6, after which a rejection may be tried anew.
+    branching: Branching | None = None
+    branched: tuple[tuple[int, int], ...] = ()  # Each has a parent's last attempt, and its first step that isn't ours.
+    added: tuple[int, ...] = ()  # These entries are additions.
+    idle: frozenset[int] = (
+        frozenset()
+    )  # These are skipped, but did nothing in their turns, so a checkpoint may hold them.
+    uncancelled: dict[int, int] = {}  # Each of these schedules has the index of its cancellation, which is skipped.
+    taken_over: tuple[int, ...] = ()  # These epochs have ended in take-overs, one after the other.
+
+    @property
+    def continued(self) -> tuple[int, ...]:
+        """The earlier epochs whose clients go on in this one, since it has all of their commands."""
+        return self.taken_over if self.taken_over[-1:] == self.epochs[-2:-1] else ()
 
     @property
     def lineage(self) -> Lineage:
@@ -113,11 +127,13 @@ class Control(Struct, frozen=True, omit_defaults=True):
     @property
     def ends(self) -> list[tuple[int, int]]:
         """Where saved skips have ended a past. The attempts up to each one hold only for the steps before its step."""
-        return [*[it for index, it in self.undoing.items() if index in self.skipped], *filter(None, [self.parted])]
+        undone = [it for index, it in self.undoing.items() if index in self.skipped]
+        return [*undone, *filter(None, [self.parted]), *self.branched]
 
     def skips_reached_by(self, progress: Progress | None) -> set[int]:
-        """Those that the last attempt came to, if only its checkpoint knows that."""
-        return self.skipping.keys() & progress.skipped if progress and progress.attempt == self.attempt else set()
+        """Those of `skipping` that the last attempt came to, as only its checkpoint knows, and their firings."""
+        reached = self.skipping.keys() & progress.skipped if progress and progress.attempt == self.attempt else set()
+        return reached and reached | self.retested.intersection(self.skipping)
 
     def kept_from(self, epoch: int) -> float:
         """How many of the entries that the log had in that epoch are still its own."""
@@ -198,9 +214,9 @@ _ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(Record)
 
 
-def seal_bytes(value: Struct) -> bytes:
+def seal_bytes(value: Struct, format: int = 0) -> bytes:
     """The stored form of a record or snapshot: the format's number, the value, and a checksum of both."""
-    data = bytes([FORMAT]) + _ENCODER.encode(value)
+    data = bytes([format or FORMAT]) + _ENCODER.encode(value)
     return data + tag(data)
 
 

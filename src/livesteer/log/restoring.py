@@ -14,7 +14,7 @@ import os
 import shutil
 import sqlite3
 import tempfile
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -23,7 +23,7 @@ import msgspec
 
 from livesteer.log.command_log import CommandLog
 from livesteer.log.disk import sync_folder
-from livesteer.log.records import Control, Damaged, decode_record, first_link, tag_of
+from livesteer.log.records import Damaged, first_link, tag_of
 from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted, reading
 from livesteer.model.cluster import Cluster, Restore
@@ -41,7 +41,6 @@ class Seed(NamedTuple):
     origin: str
     restore: Restore
     attempt: int
-    revisable: int  # as `Branch` has it
 
 
 def seed_path(folder: Path, cluster: Cluster) -> Path:
@@ -73,14 +72,11 @@ async def make_seed(
     folder: Path,
     old: Cluster | None,
     attempt: int,
-    branch: str = "",
-    skip: Sequence[int] = (),
     carry: Callable[[Path], Awaitable[None]] | None = None,
 ) -> Seed:
     """`old` is the folder's run, if it has one, and `attempt` the newest that the folder knows of.
 
-    With `branch`, the seed is for a new run of that id, which leaves out the commands in `skip`.
-    `carry` may add records to the backup's copy, as carrying.py does.
+    `carry` may change the backup's copy, as a move and a branch do.
     """
     try:
         others = [old, *kept_clusters(folder, old.run_id)] if old else []
@@ -91,31 +87,17 @@ async def make_seed(
             async with AsyncExitStack() as stack:
                 stack.push_async_callback((store := SqliteStore(copy, origin)).close)
                 stack.push_async_callback((log := await CommandLog.open(store, origin)).close)
-                if branch:
-                    await log.begin_branch(branch, skip)
                 restore = await log.begin_epoch(attempt, [it.restore for it in others if it.restore])
             run_id = log.branch or origin
             if old and old.run_id != run_id:
                 raise UsageError(f"{backup} is from run {run_id}, and {folder} holds {old.run_id}; give another --dir")
             if Path(f"{copy}-wal").exists():
                 raise OSError(f"{folder} has no room for it")
-            revisable = _revisable(copy) if log.branch and not branch else 0
             os.replace(copy, seed_path(folder, Cluster(run_id, "", [], [], [], restore=restore)))
         sync_folder(folder)
     except (sqlite3.Error, OSError, Unavailable, msgspec.DecodeError) as error:
         raise UsageError(f"cannot restore from {backup}: {error}") from error
-    return Seed(run_id, origin, restore, log.attempt, revisable)
-
-
-def _revisable(path: Path) -> int:
-    """How many commands the log had at the last branching that skipped any."""
-    count, before = 0, Control()
-    with reading(path) as database:
-        for position, stored in database.execute("SELECT position, record FROM records ORDER BY position"):
-            if control := (record := decode_record(stored, position)).control:
-                has_skipped = {*control.skipped, *control.skipping} - {*before.skipped, *before.skipping}
-                count, before = record.head if control.branch != before.branch and has_skipped else count, control
-    return count
+    return Seed(run_id, origin, restore, log.attempt)
 
 
 def _copy(backup: Path, path: Path) -> str:

@@ -3,36 +3,32 @@
 Afterwards, replaying the log from the start gives the checkpoint's state at the checkpoint's step. A checkpoint for
 which that can't be made true is refused. A replay goes through the same decisions, and stores nothing.
 
-A skip becomes history only once its attempt has come to the command. Until then the next attempt drops it.
-That of a firing which had run ahead of its entry is history at once, unless it is skipped with its cause.
-firings.py says what skips mean for alarms.
+Only a branch can change the past: see branch.py.
 """
 
 from __future__ import annotations
 
-import math
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable
 from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
-from livesteer.log import firings
 from livesteer.log.records import LOST_BODY, Control, Gap
 from livesteer.log.rules import Draft
 from livesteer.model.entries import (
     ALARM,
     BACKLOG_MAX,
-    CANCEL,
     FORMAT,
     GROUP,
     RAN,
     RECORD,
     TRACK,
+    Branching,
     Command,
-    Entry,
     Hold,
     Outcome,
     Progress,
+    cure_for,
     times_differ,
 )
 from livesteer.model.errors import BadRequest
@@ -57,80 +53,37 @@ class Past(NamedTuple):
     run_id: str
     hash: bytes  # at the checkpoint's index, if the log reaches that
     outcomes: list[Outcome]  # from the checkpoint's `first_listed`, at least until one is of a later step than it
-    skipping: list[tuple[Entry, Outcome | None]]  # the entries that are to be skipped
 
 
-async def begin_attempt(
-    draft: Draft,
-    history: History,
-    nonce: str,
-    progress: Progress | None,
-    skip: list[int],
-    reached: int,
-    revise: Sequence[int],
-    keep: Sequence[int],
-) -> int:
+async def begin_attempt(draft: Draft, history: History, nonce: str, progress: Progress | None, reached: int) -> int:
     """`draft` must be empty, because `history` shows only what is stored. The last attempt has `reached` that step."""
     control = draft.control
     if nonce in control.nonces:
         return control.attempt - control.nonces[::-1].index(nonce)
-    skip = [*skip, *control.skips_reached_by(progress)]
-    retested = await _to_retest(draft, history, progress, skip, keep)
-    skip += sorted(retested - set(skip))
-    past = await _read_past(history, progress, skip)
+    past = await _read_past(history, progress)
     before, recovered = (draft.head, draft.saved), list[bytes]()
     try:
         may_lack = control.restores[-1:] == (draft.head,) and control.whole_epoch != control.epochs[-1]
         if progress and progress.run_id == past.run_id and may_lack:
             past = _catch_up_with(draft, past, progress)
-            recovered = _make_room_for_firings(draft, progress)
-        check_old_closings(draft.state, progress, {*skip, *revise})
-        fork(draft, past, progress, skip, revise, retested)
+            recovered = _lost_firings(draft, progress)
+        fork(draft, past, progress)
     except BadRequest:
         (draft.head, draft.saved), draft.control, draft.gap, draft.actions = before, control, None, {}
         raise
     if recovered:
-        draft.recover(recovered)
+        draft.log_own(f"restore:{control.epochs[-1]}", recovered)
         draft.kinds.add(GROUP)
     draft.kinds |= {RECORD, ALARM}.intersection(progress.kinds if progress else ())  # A restored log may lack them.
-    if keep and not control.skipped.issuperset(skip):
-        draft.control = replace(draft.control, kept=control.kept | set(keep).intersection(draft.state.with_orders))
     holds = _holds(draft, reached)
     draft.control = replace(draft.control, nonces=(*control.nonces, nonce)[-NONCES_MAX:], holds=holds)
     return draft.control.attempt
 
 
-async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[int]) -> None:
-    """These skips are history at once, so that no attempt of the branch has to be told of them."""
-    _check_logged(draft, skip)
-    retested = await _to_retest(draft, history, None, skip, None)
-    skip, control = sorted(retested.union(skip)), draft.control
-    if len(control.skipped.union(skip)) > SKIPPED_MAX:
-        raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
-    past = await _read_past(history, None, skip)
-    control = replace(_reopened(draft, control, past), retested=control.retested & control.skipped | retested)
-    control = replace(control, undoing=_undoing(draft, past, None), skipping=_skipping(draft, past))
-    draft.control = replace(control, branch=run_id, sealed=False, retried_after=_retried_after(control, skip))
-    draft.save_skips(draft.head)
-
-
-async def _to_retest(
-    draft: Draft, history: History, progress: Progress | None, skip: list[int], keep: Sequence[int] | None
-) -> frozenset[int]:
-    if not draft.state.with_orders or draft.control.skipped.issuperset(skip):
-        return frozenset()
-    entries = [entry for index in draft.state.with_orders for entry in await history.entries(index - 1, 1, 0)]
-    return firings.to_retest(draft, progress, (await _read_past(history, None, skip)).skipping, entries, keep)
-
-
-def _check_logged(draft: Draft, skip: list[int]) -> None:
-    if strays := [index for index in skip if not 1 <= index <= draft.head]:
-        raise BadRequest(f"cannot skip command {strays[0]}: the log holds {draft.head} commands, numbered from 1")
-
-
 def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
     """A restored log that has taken no command yet takes a newer checkpoint's word for what its backup lacks."""
     state, control = draft.state, draft.control
+    _check_parents(control, progress)
     attempt = max(control.attempt, progress.attempt)
     is_of_this_run = not progress.lineage or progress.lineage.branch == control.branch
     skipped = control.skipped.union(progress.skipped if is_of_this_run else ())
@@ -151,7 +104,7 @@ def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
     return past
 
 
-def _make_room_for_firings(draft: Draft, progress: Progress) -> list[bytes]:
+def _lost_firings(draft: Draft, progress: Progress) -> list[bytes]:
     """Returns the entries that end with the checkpoint's last firing which ran ahead, if the restored log lacks that.
 
     The checkpoint has all that such a firing said, so it is logged again. The lost commands that it overtook have
@@ -193,7 +146,7 @@ def _holds(draft: Draft, reached: int) -> tuple[Hold, ...]:
     )
 
 
-async def _read_past(history: History, progress: Progress | None, skip: list[int]) -> Past:
+async def _read_past(history: History, progress: Progress | None) -> Past:
     state, digest = history.state, b""
     outcomes: list[Outcome] = []
     if progress and 0 <= progress.index <= state.head:
@@ -203,102 +156,53 @@ async def _read_past(history: History, progress: Progress | None, skip: list[int
             last = page[-1]  # the step of one that is skipped says nothing about the next one's
             if last.index > progress.index and last.status != "skipped" and not _is_by(last, progress.step):
                 break
-    skipping = [
-        (entry, next(iter(await history.outcomes(index - 1, 1)), None))
-        for index in skip[: SKIPPED_MAX + 1]
-        for entry in await history.entries(index - 1, 1, 0)
-    ]
-    return Past(history.run_id, digest, outcomes, skipping)
+    return Past(history.run_id, digest, outcomes)
 
 
-def fork(
-    draft: Draft,
-    past: Past,
-    progress: Progress | None,
-    skip: list[int],
-    revise: Sequence[int],
-    retested: frozenset[int],
-) -> None:
-    """Makes `draft` the start of the next attempt. It changes nothing if it raises."""
-    control, attempt = draft.control, draft.control.attempt + 1
-    skipped = control.skipped | set(skip)
-    _check_logged(draft, skip)
+def fork(draft: Draft, past: Past, progress: Progress | None, revise: Iterable[int] | None = None) -> None:
+    """Makes `draft` the start of the next attempt. Only a replay gives `revise`."""
+    reached, before = draft.control.skips_reached_by(progress), draft.control
+    draft.skip(reached, [before.skipping[it] for it in reached])
+    control, attempt, is_replay = draft.control, before.attempt + 1, revise is not None
+    branching = draft.state.branching or Branching()
+    revisable = {*(revise or ()), *range(1, branching.revisable + 1)}
     if (progress.index if progress else 0) < control.gap[1]:
         raise _contradiction(
             f"the log was restored from a backup that lacked commands {control.gap[0]} to {control.gap[1]}, so "
             "nothing can be repeated from before them"
         )
+    _check_old_closings(draft.state, progress, revisable | control.skipped, is_replay)
     news: list[Outcome] = []
     if progress is not None:
+        if max(progress.attempt, branching.attempt) < before.attempt:  # A later attempt of the branch has had its say.
+            revisable = set(revise or ())
+        _check_parents(control, progress)
         _check_entries(draft, past, progress)
-        _check_skips(progress, skipped)
-        _check_cancellations(progress, _skipping(draft, past))
-        _check_actions(draft, progress, {*revise, *skipped})
-        _check_firings(draft, progress, skipped)
-        news = _compare_outcomes(draft, past, progress, set(revise))
+        _check_skips(progress, control)
+        _check_cancellations(control, progress)
+        _check_actions(draft, progress, revisable | control.skipped, is_replay)
+        _check_firings(draft, progress, control.skipped - control.idle)
+        news = _compare_outcomes(draft, past, progress, revisable, is_replay)
         _check_forks(draft, progress)
-        if last := _last_to_move(draft, past, progress, skipped):
+        if last := _last_to_move(draft, past, progress, control.skipped):
             deferred = (*control.deferred, (progress.index + 1, last, progress.step + 1))
             control = replace(control, deferred=deferred, rewrites=control.rewrites | {attempt: progress.index + 1})
     if (first := progress.index + 1 if progress else 1) <= draft.state.last_closing:
         control = replace(control, passed=_joined(control.passed, first, draft.state.last_closing))
-    if len(skipped) > SKIPPED_MAX or len(control.rewrites) > MOVES_MAX:
-        raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
+    if len(control.rewrites) > MOVES_MAX:
+        raise BadRequest(f"a run can fork {MOVES_MAX} times at most; start a new run")
     if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
         parent = (max(progress.attempt, 1), progress.step) if progress else (0, -1)
-        origins = (*control.origins, (attempt, *parent))[-MOVES_MAX:]
-        control = replace(control, origins=origins, undoing=_undoing(draft, past, progress))
-    if skipped != control.skipped and draft.state.with_orders:
-        control = _reopened(draft, control, past)
-    control = replace(control, retested=control.retested & control.skipped | retested)
-    control = replace(control, retried_after=_retried_after(control, skip))
-    draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
-    draft.save_skips(progress.index if progress else 0)
+        control = replace(control, origins=(*control.origins, (attempt, *parent))[-MOVES_MAX:])
+    retested = control.retested & control.skipped
+    draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, retested=retested)
     draft.save(attempt, _fitted(news))
-
-
-def _retried_after(control: Control, skip: list[int]) -> int:
-    return min(filter(None, [control.retried_after, *set(skip) - control.skipped]), default=0)
-
-
-def _undoing(draft: Draft, past: Past, progress: Progress | None) -> dict[int, tuple[int, int]]:
-    """`Control.undoing`, with the new skips. Once a skip is saved, the log no longer shows what its entry had done."""
-    control = draft.control
-    known = control.skipped | control.skips_reached_by(progress)
-    undoing = {index: it for index, it in control.undoing.items() if index in known}
-    for entry, outcome in [it for it in past.skipping if it[0].index not in known]:
-        if (step := firings.first_changed(draft, [(entry, outcome)])) < math.inf:
-            ran = draft.state.actions.get(entry.index, outcome)
-            undoing[entry.index] = control.attempt, int(step) + bool(ran and ran.closing)  # That follows the `publish`.
-    return undoing
-
-
-def _reopened(draft: Draft, control: Control, past: Past) -> Control:
-    changes = control.changes
-    if (step := firings.first_changed(draft, past.skipping)) < math.inf:
-        changes = *[it for it in changes if it[1] < step], (draft.head, int(step))
-    return replace(control, reopened=draft.head, changes=changes)
 
 
 def _joined(spans: tuple[tuple[int, int], ...], first: int, last: int) -> tuple[tuple[int, int], ...]:
     """None of `spans` ends after `last`."""
     first = min([first, *(it[0] for it in spans if it[1] >= first - 1)])
     return *(it for it in spans if it[1] < first), (first, last)
-
-
-def _skipping(draft: Draft, past: Past) -> dict[int, int]:
-    """The new skips, as `Control.skipping` holds them."""
-    cancelled = {index for index, it in draft.state.actions.items() if it.status == "cancelled"}
-    skipping = {}
-    for entry, outcome in past.skipping:
-        if entry.index in draft.control.skipped:
-            continue
-        skipping[entry.index] = 0
-        if cancelled and (outcome is None or outcome.status == "applied"):
-            command = codec.decode_command(entry.body)
-            if not command.key and command.name == CANCEL and command.args["index"] in cancelled:
-                skipping[entry.index] = command.args["index"]
-    return skipping
 
 
 def _contradiction(why: str) -> BadRequest:
@@ -317,22 +221,28 @@ def _check_entries(draft: Draft, past: Past, progress: Progress) -> None:
         raise _contradiction(f"its first {progress.index} commands are not those in the log")
 
 
-def _check_skips(progress: Progress, skipped: frozenset[int]) -> None:
-    for index in sorted(skipped.symmetric_difference(progress.skipped)):
+def _check_parents(control: Control, progress: Progress) -> None:
+    """One of the parent's must be from before the branch's first addition, and before its end."""
+    if (it := control.branching) and (not progress.lineage or progress.lineage.branch != control.branch):
+        if it.has_reached_end(progress.step, progress.time):
+            raise _contradiction(f"it is the parent's, of step {progress.step}, which is not before this branch's end")
+        if it.added_step is not None and progress.step >= it.added_step:
+            raise _contradiction(f"it is the parent's, so it lacks this branch's addition of step {it.added_step}")
+
+
+def _check_skips(progress: Progress, control: Control) -> None:
+    for index in sorted(control.skipped.symmetric_difference(progress.skipped) - control.idle):
         if index <= progress.index and index not in progress.schedules:  # which has changed nothing yet
-            if index in skipped:
+            if index in control.skipped:
                 raise _contradiction(f"it has applied command {index}, which is to be skipped")
-            raise _contradiction(
-                f"it has skipped command {index}, which is to be applied unless you give skip=[{index}]"
-            )
+            raise _contradiction(f"it has skipped command {index}, which only a branch with --skip {index} does")
 
 
-def _check_cancellations(progress: Progress, skipping: dict[int, int]) -> None:
-    """After a skip, an action may come due before its cancellation. It is then left out, ahead of that entry."""
-    left_out = {it.index for it in progress.known_outcomes() if it.action and it.status == "cancelled"}
-    for index, schedule in skipping.items():
-        if schedule in left_out:
-            raise _contradiction(f"it has left out the action that command {index} cancels, which is to be skipped")
+def _check_cancellations(control: Control, progress: Progress) -> None:
+    """In a branch, an action may come due before its cancellation. It is then left out, ahead of that entry."""
+    for it in progress.known_outcomes():
+        if it.action and it.status == "cancelled" and (by := control.uncancelled.get(it.index, 0)) > progress.index:
+            raise _contradiction(f"it has left out the action that command {by} cancels, which is to be skipped")
 
 
 def _check_forks(draft: Draft, progress: Progress) -> None:
@@ -343,19 +253,18 @@ def _check_forks(draft: Draft, progress: Progress) -> None:
             raise _contradiction(f"attempt {attempt} has since changed the step or the outcome of command {index}")
 
 
-def _disagreement(mine: Outcome, logged: Outcome) -> BadRequest:
+def _disagreement(mine: Outcome, logged: Outcome, is_replay: bool) -> BadRequest:
     def told(it: Outcome) -> str:
         reason = f" ({it.error})" if it.status == "failed" else ""
         return "was still to run" if it.step is None else f"ended as {it.status} at step {it.step}{reason}"
 
     return BadRequest(
         f"the checkpoint contradicts the command log: there {logged.subject} {told(mine)}, and in the log it "
-        f"{told(logged)}. Resume from another checkpoint, or make this one's the run's history with "
-        f"revise=[{logged.index}] or LIVESTEER_REVISE={logged.index}"
+        f"{told(logged)}. Resume from another checkpoint. Or {cure_for([logged.index], is_replay)}"
     )
 
 
-def _check_actions(draft: Draft, progress: Progress, revise: Container[int]) -> None:
+def _check_actions(draft: Draft, progress: Progress, revise: Container[int], is_replay: bool) -> None:
     """Where formats 1 to 3 left a closing's place open, its actions' steps were open too."""
     state = draft.state
     own = {it.index: it for it in progress.known_outcomes() if it.action}
@@ -372,7 +281,7 @@ def _check_actions(draft: Draft, progress: Progress, revise: Container[int]) -> 
         if mine.step is None and (logged.step or 0) >= progress.step:
             continue
         if mine.step != logged.step or not mine.ends_like(logged):
-            raise _disagreement(mine, logged)
+            raise _disagreement(mine, logged, is_replay)
 
 
 def _check_firings(draft: Draft, progress: Progress, skipped: frozenset[int]) -> None:
@@ -380,7 +289,9 @@ def _check_firings(draft: Draft, progress: Progress, skipped: frozenset[int]) ->
     ahead = codec.decoder(Monitors).decode(progress.orders).ahead if progress.orders else {}
     for index in sorted(skipped.intersection(ahead)):
         raise _contradiction(f"it has applied command {index}, which is to be skipped")
-    for index in sorted((draft.state.actions.keys() & draft.state.with_orders) - ahead.keys() - skipped):
+    for index in sorted(
+        (draft.state.actions.keys() & draft.state.with_orders) - ahead.keys() - {*skipped, *draft.control.added}
+    ):
         logged = draft.state.actions[index]
         if index > progress.index and logged.status in RAN and _is_by(logged, progress.step):
             raise _contradiction(
@@ -388,7 +299,9 @@ def _check_firings(draft: Draft, progress: Progress, skipped: frozenset[int]) ->
             )
 
 
-def _compare_outcomes(draft: Draft, past: Past, progress: Progress, revise: Container[int]) -> list[Outcome]:
+def _compare_outcomes(
+    draft: Draft, past: Past, progress: Progress, revise: Container[int], is_replay: bool
+) -> list[Outcome]:
     """Returns what only the checkpoint knows. It may overrule the log only about the commands in `revise`."""
     first_unsure, last_unsure = draft.state.unsure
     known = progress.known_outcomes()
@@ -405,7 +318,7 @@ def _compare_outcomes(draft: Draft, past: Past, progress: Progress, revise: Cont
         differs = not (progress.recent or mine.ends_like(logged))  # Format 1 knew its outcomes only roughly.
         is_open = logged.is_provisional or (first_unsure <= logged.index <= last_unsure and not logged.revised)
         if differs and not is_open and logged.index not in revise:
-            raise _disagreement(mine, logged)
+            raise _disagreement(mine, logged, is_replay)
         if retimed or differs:
             news.append(replace(mine, closing=logged.closing, revised=True))
     lacking = range(draft.saved + 1, progress.index + 1)
@@ -414,7 +327,7 @@ def _compare_outcomes(draft: Draft, past: Past, progress: Progress, revise: Cont
     return news + [it for it in own.values() if it.index <= draft.saved and it.revised] + [own[it] for it in lacking]
 
 
-def check_old_closings(state: State, progress: Progress | None, accepted: Container[int]) -> None:
+def _check_old_closings(state: State, progress: Progress | None, accepted: Container[int], is_replay: bool) -> None:
     """Refuses to repeat in `apply` what an earlier release's `close()` may have applied, after the solver's work.
 
     A command that a resume has moved or repeated so, or is about to move, has that for its history.
@@ -426,8 +339,7 @@ def check_old_closings(state: State, progress: Progress | None, accepted: Contai
         raise BadRequest(
             f"command {inexact[0].index} can't be repeated exactly: an earlier release may have applied it in close(), "
             f"after the solver's work at step {inexact[0].step}, and it would now come before that work. Start from a "
-            "checkpoint of that step or a later one. Or accept that results may differ, with "
-            f"LIVESTEER_REVISE={','.join([str(it.index) for it in inexact])}"
+            f"checkpoint of that step or a later one. Or {cure_for([it.index for it in inexact], is_replay)}"
         )
 
 

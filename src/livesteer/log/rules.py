@@ -7,7 +7,7 @@ Otherwise the draft is thrown away and the requests are decided again.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Protocol
 
 from msgspec import Struct
@@ -144,7 +144,11 @@ class Draft:
                 BadRequest.code, f"seq starts at 1, and a client's name has {CLIENT_CHARS_MAX} letters at most"
             )
         is_old = submission.born and submission.born >> EPOCH_BITS != self.control.epochs[-1]
-        if is_old and not self._has_answered(client, seq):
+        if (
+            is_old
+            and submission.born >> EPOCH_BITS not in self.control.continued
+            and not self._has_answered(client, seq)
+        ):
             raise self._turn_away_old_name(submission)
         lost = self.control.lost_names
         if lost and not submission.born and name_of(client, seq) in lost and not self._has_answered(client, seq):
@@ -172,9 +176,8 @@ class Draft:
             raise Forgotten(f"command {seq} is too far behind this client's newest, {last}; look in the history")
         return answer_to(submission, receipt)
 
-    def recover(self, bodies: Sequence[bytes]) -> None:
-        """Log entries that a restored log lacks, at the indices that they had. It is done once in an epoch at most."""
-        client = f"restore:{self.control.epochs[-1]}"
+    def log_own(self, client: str, bodies: Sequence[bytes]) -> None:
+        """Log entries that no client has sent, under a name that is used only once. The caller moves `head`."""
         self._decisions += [Decision(client, seq, records.tag(b""), body) for seq, body in enumerate(bodies, 1)]
 
     def _has_answered(self, client: str, seq: int) -> bool:
@@ -229,9 +232,6 @@ class Draft:
     def save(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
         """Saves the outcomes of entries that extend the saved prefix, and the revisions and actions that are news."""
         self._fence(attempt)
-        if self.control.skipping:  # Ranks go through the log in order, so any outcome shows how far they have come.
-            in_turn = [it for it in outcomes if not (it.action and it.index in self.state.with_orders)]  # Not firings.
-            self.save_skips(max([it.index for it in in_turn if it.status != "not_applied"], default=0))
         for outcome in outcomes:
             if outcome.action:
                 self._save_action(outcome)
@@ -247,24 +247,15 @@ class Draft:
                     self._save_action(replace(outcome, action=True))
         return self.saved
 
-    def save_skips(self, last: int) -> None:
-        """Those up to this entry. A skipped schedule has no action, and that of a skipped cancellation is to run."""
+    def skip(self, indices: set[int], cancelled: Iterable[int]) -> None:
+        """A skipped schedule has no action. `cancelled` are the schedules that these entries had cancelled."""
         state = self.state
-        control = self.control
-        reached = {index: cancelled for index, cancelled in control.skipping.items() if index <= last}
-        ahead = (control.skipping.keys() & state.actions.keys()).intersection(state.with_orders) - control.retested
-        reached |= dict.fromkeys(ahead, 0)  # These firings had run before their turns, so no outcome shows their skips.
-        if reached:  # The next attempt must not repeat a firing without its cause.
-            reached |= dict.fromkeys(control.retested.intersection(control.skipping), 0)
-        left = {index: cancelled for index, cancelled in control.skipping.items() if index not in reached}
-        self.control = replace(control, skipped=control.skipped.union(reached), skipping=left)
-        for index in {*reached.values()} - {0} - self.control.skipped:
-            known = self.actions.get(index) or state.actions.get(index)
-            if not known or known.status == "cancelled":  # It may have come due before its cancellation.
+        self.control = replace(self.control, skipped=self.control.skipped | indices, skipping={})
+        for index in {*cancelled} - self.control.skipped:
+            if (known := state.actions.get(index)) and known.status == "cancelled":
                 self.actions[index] = Outcome(index, None, "scheduled", action=True)
-        for index in reached:
-            if index in state.scheduled or index in state.actions:
-                self.actions[index] = Outcome(index, None, "skipped", action=True)
+        for index in indices & (state.scheduled | state.actions.keys()):
+            self.actions[index] = Outcome(index, None, "skipped", action=True)
 
     def _revise(self, outcome: Outcome) -> None:
         index = outcome.index

@@ -1,14 +1,15 @@
-"""Reading a SQLite log for a replay. Rank 0 imports this, so it stays light."""
+"""Reading a SQLite log for a replay or a branch. Rank 0 imports this, so it stays light."""
 
 from __future__ import annotations
 
+import logging
 import sqlite3
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from livesteer.log import firings, resume
+from livesteer.log import branch, resume
 from livesteer.log.records import Damaged
 from livesteer.log.rules import Draft
 from livesteer.log.sqlite_files import check_not_parted, reading
@@ -16,6 +17,8 @@ from livesteer.log.state import State
 from livesteer.model.entries import Entry, Outcome, Progress, Script, genesis
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.wire import codec
+
+logger = logging.getLogger(__name__)
 
 
 def read_script(path: str | Path) -> Script:
@@ -28,7 +31,7 @@ class WholeLog:
 
     def __init__(self, run_id: str, records: Iterable[bytes]) -> None:
         self.run_id = run_id
-        self._state = State.empty(self.run_id)
+        self.state = self._state = State.empty(self.run_id)
         self._entries: list[Entry] = []
         self._outcomes: list[Outcome] = []
         self._actions: dict[int, Outcome] = {}
@@ -56,38 +59,28 @@ class WholeLog:
                 f"cannot read {path} as a command log: {error}. Give a run's log-RUN_ID.sqlite, or an exported log"
             ) from error
 
-    def replay(
-        self,
-        progress: Progress | None,
-        skip: Sequence[int],
-        revise: Sequence[int] = (),
-        keep: Sequence[int] | None = None,
-    ) -> Script:
+    def past(self) -> branch.Past:
+        commands = [codec.decode_command(it.body) for it in self._entries]
+        return branch.Past(self._state, commands, [self._state.amend(it) for it in self._outcomes])
+
+    def replay(self, progress: Progress | None, skip: Sequence[int] = (), revise: Sequence[int] = ()) -> Script:
         """What a resume from this checkpoint would be given. Raises UsageError if that would be refused.
 
-        A branch gives no `keep`. It tests its alarms anew, so their firings need not be named. Nor need it
-        repeat old closings exactly.
+        It skips as a branch does, but no alarm is tested anew.
         """
-        entries, index = self._entries, progress.index if progress else 0
-        outcomes = [self._state.amend(it) for it in self._outcomes]
+        entries, index, draft = self._entries, progress.index if progress else 0, Draft(self._state)
         digest = entries[index - 1].hash if 0 < index <= len(entries) else genesis(self.run_id)
-        skip, draft = [*skip, *self._control.skips_reached_by(progress)], Draft(self._state)
-
-        def with_outcomes(indices: Iterable[int]) -> list[tuple[Entry, Outcome | None]]:
-            logged = [it for it in indices if 0 < it <= len(entries)]
-            return [(entries[it - 1], next(iter(outcomes[it - 1 : it]), None)) for it in logged]
-
         try:
-            orders = [entries[it - 1] for it in self._state.with_orders]
-            retested = firings.to_retest(draft, progress, with_outcomes(skip), orders, keep)
-            skip += sorted(retested - set(skip))
-            past = resume.Past(self.run_id, digest, outcomes, with_outcomes(skip))
-            if keep is not None:
-                resume.check_old_closings(self._state, progress, {*skip, *revise, *self._left_to_close()})
-            resume.fork(draft, past, progress, skip, revise, retested)
+            if skip:
+                branch.check(past := self.past(), branch.Wish(skip))
+                branch.leave_out(draft, past, set(skip))
+                doubted = sorted(draft.control.skipped - self._control.skipped - set(skip))
+                if acting := [it for it in doubted if past.commands[it - 1].parts]:
+                    logger.warning("the replay also skips the alarms' actions %s; a branch tests them anew", acting)
+            outcomes = [self._state.amend(it) for it in self._outcomes]
+            resume.fork(draft, resume.Past(self.run_id, digest, outcomes), progress, [*revise, *self._left_to_close()])
         except BadRequest as error:
             raise UsageError(str(error)) from None
-        draft.save_skips(draft.head)
         draft.control = replace(draft.control, passed=self._control.passed)  # a replay is not the run's last attempt
         self._take(draft.record(0) or b"")
         return self.script(index)
@@ -100,6 +93,7 @@ class WholeLog:
     def unsaved(self) -> list[Entry]:
         """Those that have no step, and aren't skipped. The run may have applied them or not."""
         settled = self._state.control.skipped | (self._actions.keys() & self._state.with_orders)
+        settled = settled.union(self._control.added)
         return [it for it in self._entries[len(self._outcomes) :] if it.index not in settled]
 
     def script(self, after: int) -> Script:
@@ -107,12 +101,14 @@ class WholeLog:
         outcomes = [state.amend(it) for it in self._outcomes[after:]]
         script = Script.of(self.run_id, self._entries[after : len(self._outcomes)], outcomes, state.control.skipped)
         script.actions = {index: it for index, it in self._actions.items() if it.step is not None}
-        for index in script.actions.keys() & state.with_orders:
-            script.firings[index] = codec.decode_command(self._entries[index - 1].body)
+        for index in (script.actions.keys() & state.with_orders).union(state.control.added):
+            script.out_of_turn[index] = codec.decode_command(self._entries[index - 1].body)
         script.attempt, script.earlier, script.last_step = self._control.attempt, self._earlier, self._control.last_step
         script.of_format_1, script.unsure, script.upgraded = self._of_format_1, state.unsure, state.upgraded
         script.old_closings, script.lineage = state.last_closing, self._control.lineage
-        script.retried_after = self._control.retried_after
+        script.retried_after = state.control.retried_after
+        if branching := state.branching:  # A replay never stands.
+            script.branching = replace(branching, until_step=None, until_time=None)
         script.last_actions = sorted(script.actions.keys() - self._earlier_actions)
         return script
 

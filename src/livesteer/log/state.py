@@ -19,7 +19,7 @@ from msgspec import Struct
 from livesteer.log import forgotten, records
 from livesteer.log.acting import Acting, Move
 from livesteer.log.records import TAG_BYTES, Control, Damaged, Decision, Record, Refusal
-from livesteer.model.entries import ALARM, RAN, RECORD, Checkpoint, Entry, Outcome, genesis, unknown_kind
+from livesteer.model.entries import ALARM, RAN, RECORD, Branching, Checkpoint, Entry, Outcome, genesis, unknown_kind
 from livesteer.wire.api import PIPELINE_MAX
 
 CLIENTS_MAX = 16_384
@@ -192,13 +192,22 @@ class State(Struct):
         """The first and last entry whose outcome may not be what the run made of it, since no revision was kept."""
         return (self.first_old_skip + 1, self.unmarked) if self.first_old_skip else (0, -1)
 
+    @property
+    def branching(self) -> Branching | None:
+        """Once a branch has applied a command of its own, it has decided all that it inherited, and that stands."""
+        control = self.control
+        if it := control.branching:
+            return msgspec.structs.replace(it, revisable=0) if self.saved > it.inherited else it
+        revisable = control.reopened * bool(control.skipped)  # Earlier releases' logs say only this much.
+        return Branching(inherited=control.reopened, revisable=revisable, changed_step=0) if control.branch else None
+
     def amend(self, outcome: Outcome) -> Outcome:
         """An entry's first saved outcome, as it stands after the forks."""
         return self.control.amend(self.revised.get(outcome.index, outcome))
 
     def outcome_of(self, move: Move) -> Outcome | None:
-        """As it stands after the forks, and after the skips that this attempt has yet to come to."""
-        if move.index in self.control.skipped or move.index in self.control.skipping:
+        """As it stands after the forks."""
+        if move.index in self.control.skipped:
             return Outcome(move.index, None, "skipped")
         return self.amend(move.outcome) if move.outcome and not move.outcome.action else move.outcome
 

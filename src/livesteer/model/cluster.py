@@ -85,7 +85,11 @@ class Branch(Struct, frozen=True, forbid_unknown_fields=True):
     """The log began as a copy of another run's."""
 
     origin: str  # the id of the first run in that line
-    revisable: int = 0  # So many commands may end otherwise than they did there, since some are skipped.
+    revisable: int = 0  # Only earlier releases read this. The log says it now.
+    checkpoint: str = ""  # The copy of the parent's is at this path in the folder.
+    checkpoint_step: int | None = None
+    until_step: int | None = None  # These two are the log's, for showing how far it has come.
+    until_time: float | None = None
 
 
 class Cluster(Struct, dict=True, forbid_unknown_fields=True):

@@ -41,8 +41,10 @@ PLAN_POINTS_MAX = 1_000_000
 PAUSING = PAUSE, ADVANCE, PROCEED = "pause", "advance", "proceed"
 PAUSE_S_DEFAULT, PAUSE_S_MAX = 600.0, 7 * 86_400.0
 SAVE, CHECKPOINT = "save", "checkpoint"  # The first is a command of the run, and the second is its effect.
+ADDITION = "addition"  # This is the kind of a command that has an `at_step`.
 # This release can read these, besides objects' commands.
-KINDS = frozenset({GROUP, SCHEDULE, CANCEL, FOLLOW, SAVE, *PAUSING, *MONITOR_KINDS})
+KINDS = frozenset({GROUP, SCHEDULE, CANCEL, FOLLOW, SAVE, ADDITION, *PAUSING, *MONITOR_KINDS})
+ADDITIONS_MAX = 1000  # to one branch
 LOST = "lost"  # stands in the history for a command that a restored log lacks, and its checkpoint holds
 STOP = "stop"  # the effect that ends a job, and so is not given again to a later attempt
 WAIT_FOR_TURN_S = 0.25  # the longest that a gateway keeps a command out of the log before it refuses it
@@ -91,11 +93,13 @@ class Command(Struct, frozen=True, omit_defaults=True):
     queued: bool = False  # as it was declared; this decides only whether it may share a vote
     note: str = ""  # Its sender has written this about it, for people.
     margin: tuple[float, ...] = ()  # If its region is a line, it may write so far from that along x and y.
+    at_step: int | None = None  # If it is a branch's addition, it runs at the first step from this one on.
 
     @property
     def kinds(self) -> frozenset[str]:
         """What a reader must know, to understand it and its parts."""
-        return frozenset([] if self.key else [self.name]).union(*[it.kinds for it in self.parts])
+        own = [self.name] * (not self.key) + [ADDITION] * (self.at_step is not None)
+        return frozenset(own).union(*[it.kinds for it in self.parts])
 
     @property
     def of_objects(self) -> list[Command]:
@@ -152,7 +156,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
 
     partial: it ran, and some of its input did not arrive. missed: it ran, and touched no cell or point. deleted: no
     rank had its target. rejected: a check failed, so no rank applied it. failed: the solver's code raised on `ranks`.
-    skipped: a resume left it behind. not_applied: the run ended first; this one is never saved. An action may also be
+    skipped: a branch left it out. not_applied: the run ended first; this one is never saved. An action may also be
     scheduled, which means still to run, or cancelled. `pieces` is None when some node could not be heard.
 
     lost: a backup lacked it, and the run went on from a checkpoint that doesn't list it.
@@ -172,7 +176,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     # Only closings from before format 4 can be `early` or `moved`.
     early: bool = False  # and a run that resumed from an earlier step repeats it before the solver's last work there
     moved: bool = False  # a resume lacked it at that step, so it applies at the first boundary from `step` on
-    revised: bool = False  # a resume with `revise` or `skip` has changed it, and this is the new version
+    revised: bool = False  # a branch has changed it, and this is the new version
     cause: Cause | None = None  # if it was rejected or failed; formats 1 to 3 don't say
     part: int = 0  # the place, from 1, of the command at which a group ended, or of its first that fell short
     undone: bool = False  # the built-in commands before that one were taken back
@@ -288,6 +292,30 @@ class Progress(Struct, frozen=True):
         return min(listed, default=self.index + 1)
 
 
+class Branching(Struct, frozen=True, omit_defaults=True):
+    """How a log was last branched off. This is a stored format."""
+
+    parent: str = ""  # the run's id
+    attempt: int = 0  # the parent's newest
+    inherited: int = 0  # The entries up to this one are the parent's, or additions.
+    revisable: int = 0  # The entries up to this one may end otherwise than they did there.
+    changed_step: int | None = None  # the first that a skip or an addition changes
+    added_step: int | None = None  # the first that has an addition
+    until_step: int | None = None  # It stands at the first step that reaches this, or `until_time`.
+    until_time: float | None = None
+    takes_over: bool = False
+
+    def has_reached_end(self, step: int, time: float | None) -> bool:
+        """A clock that adds up its steps rounds, so that ten steps of 0.1 come to less than 1."""
+        if self.until_time is not None and time is not None:
+            return time >= self.until_time - 1e-9 * abs(self.until_time)
+        return self.until_step is not None and step >= self.until_step
+
+    @property
+    def has_end(self) -> bool:
+        return self.until_step is not None or self.until_time is not None
+
+
 class Script(Struct):
     """Entries for ranks to apply, with what the log has saved of them, which the ranks repeat."""
 
@@ -302,26 +330,36 @@ class Script(Struct):
     last_actions: list[int] = []  # the actions that only that attempt has run
     last_step: int | None = None  # at which that attempt closed; only a replay is told
     of_format_1: int = 0  # the last entry whose step was saved in that format
-    times: list[float | None] = []  # with each of `steps`, if there are skips, which may have changed them
+    times: list[float | None] = []  # with each of `steps`, in a branch, which may change them
     unsure: tuple[int, int] = (0, -1)  # the entries that an earlier release may have decided again, after a skip
     upgraded: bool = False  # an earlier release began the run
     old_closings: int = 0  # the last entry that `close()` applied in format 3, whose closings may be passed
     holds: tuple[Hold, ...] = ()
-    skipping: list[int] = []  # those of `skipped` that are saved only once this attempt comes to them
-    firings: dict[int, Command] = {}  # the entries of those `actions` that are alarms', by `rank.commands.firings`
+    out_of_turn: dict[int, Command] = {}  # the additions, and the firings among `actions`
     lineage: Lineage | None = None  # of the log, if there is one
     retried_after: int = 0  # as `Control` has it
+    branching: Branching | None = None  # of the log, if it is a branch's
 
     @classmethod
-    def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:
+    def of(
+        cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int], is_branch: bool = False
+    ) -> Script:
         unusual = {
             it.index: it
             for it in outcomes
             if it.status != "applied" or it.closing or it.moved or it.undecided or it.reached
         }
         script = cls(run_id, entries, [it.step or 0 for it in outcomes], sorted(skipped), unusual)
-        script.times = [it.time for it in outcomes] if script.skipped else []
+        script.times = [it.time for it in outcomes] if script.skipped or is_branch else []
         return script
+
+
+def cure_for(indices: list[int], is_replay: bool = False) -> str:
+    """The end of a message about commands that can't be repeated as they ran."""
+    listed = ",".join(map(str, indices[:50]))
+    if is_replay:
+        return f"leave that out with skip=[{listed}], or accept it with revise=[{listed}] or LIVESTEER_REVISE={listed}"
+    return f"accept that with `livesteer branch NEW_DIR --take-over`, to which `--skip {listed}` may be added"
 
 
 def held_until(holds: Iterable[Hold], index: int) -> int:

@@ -33,10 +33,10 @@ def attach(
     run has been started before: then a gateway must answer, so that its commands can be applied again. A run has one
     live attempt, so `attach` is refused while an earlier one is still running.
     `resume` is what `checkpoint` returned. `replay` is a log file, to apply with no steering network.
-    `skip` names commands, by index, to leave behind, and `revise` those that may end otherwise than the log says.
-    `keep` names alarms' firings to repeat, though a skipped command may have caused them. $LIVESTEER_SKIP,
-    $LIVESTEER_REVISE and $LIVESTEER_KEEP add to these, as in 3,7-20. A steered run's checkpoint needs its folder or a
-    `replay`, unless `unsteered` or LIVESTEER_UNSTEERED=1 gives up the commands that came after it.
+    In a replay, `skip` names commands to leave out, by index, and `revise` those that may end otherwise than the log
+    says. $LIVESTEER_SKIP and $LIVESTEER_REVISE add to these, as in 3,7-20. A resume refuses both, since only a branch
+    changes a run's past, and `keep` has been removed. A steered run's checkpoint needs its folder or a `replay`, unless
+    `unsteered` or LIVESTEER_UNSTEERED=1 gives up the commands that came after it.
     Only rank 0's arguments count, apart from `node`. LIVESTEER_CHECK=1 on any rank turns on the checking mode for all.
     """
     ranks = adapt(comm)

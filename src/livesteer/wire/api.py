@@ -8,7 +8,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 
 from livesteer.model import errors
-from livesteer.model.entries import PAUSE_S_DEFAULT, PAUSE_S_MAX, Blob, Checkpoint, Command, Outcome
+from livesteer.model.entries import ADDITIONS_MAX, PAUSE_S_DEFAULT, PAUSE_S_MAX, Blob, Checkpoint, Command, Outcome
 from livesteer.model.lineage import Lineage
 from livesteer.model.monitors import Monitor
 from livesteer.model.release import Release
@@ -404,7 +404,7 @@ class Await(Message):
 class Done(Message):
     attempt: int
     outcome: Outcome
-    is_ahead: bool = False  # It is an alarm's firing, which has run before earlier commands.
+    is_ahead: bool = False  # It is a branch's addition or firing, which may have run before earlier commands.
 
 
 class Describe(Message):
@@ -586,6 +586,23 @@ class CheckpointList(Message):
     checkpoints: list[Checkpoint]  # They are in the order of their steps.
 
 
+class Addition(Struct, frozen=True, forbid_unknown_fields=True):
+    step: Step
+    call: Call
+    uploads: list[Blob] = []
+
+
+class CheckAdditions(Message):
+    """Answered by Additions. It needs a steering token, and logs nothing."""
+
+    additions: Annotated[list[Addition], Meta(max_length=ADDITIONS_MAX)]
+    timeout_s: float = 10.0
+
+
+class Additions(Message):
+    commands: list[Command]  # They are as a branch is to log them.
+
+
 class Inspect(Message):
     """Answered by Status. With `nodes` every agent is asked for its own figures."""
 
@@ -716,6 +733,7 @@ Request = (
     | History
     | ListActive
     | ListCheckpoints
+    | CheckAdditions
     | Inspect
     | SetBudget
 )
@@ -738,6 +756,7 @@ Response = (
     | Records
     | ActiveList
     | CheckpointList
+    | Additions
     | Status
     | Failure
 )

@@ -398,13 +398,10 @@ class Begin(Message):
 
     nonce: str
     progress: Progress | None
-    skip: list[int]
     after: int
     abandons: int = 0  # This is an attempt of the sender's own, which need not have ended.
     if_heard: bool = False  # If True, a gateway that hears nothing of the last attempt leaves this to the others.
-    revise: list[int] = []  # The checkpoint may overrule the log about these commands.
     begun: int = 0  # The run's folder knows of this attempt, which a log that has gone back may not.
-    keep: list[int] = []  # These firings are to be repeated, though `skip` may take their causes away.
 
 
 class Seal(Message):

@@ -126,7 +126,7 @@ def test_a_handler_in_c_that_writes_with_no_edit(start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize(("survey", "revise"), [("7", ""), ("9", ""), ("9", "1")])
-def test_a_handler_that_writes_otherwise_in_a_resume(start_cluster, tmp_path, monkeypatch, survey, revise):
+def test_a_handler_that_writes_otherwise_in_a_resume(start_cluster, tmp_path, survey, revise):
     (path := tmp_path / "survey.txt").write_text("7")
     solver = [sys.executable, str(SOLVERS / "file_reading.py"), str(path)]
     with subprocess.Popen(["livesteer", "run", "--", *solver], cwd=tmp_path) as first:
@@ -134,8 +134,11 @@ def test_a_handler_that_writes_otherwise_in_a_resume(start_cluster, tmp_path, mo
             client["pond"].command("load")
         assert first.wait(120) == 0
     path.write_text(survey)
-    monkeypatch.setenv("LIVESTEER_REVISE", revise)
-    code, said = attempt("livesteer", "run", "--resume", "--", *solver, cwd=tmp_path)
+    if revise:
+        subprocess.run(["livesteer", "branch", "new", "--take-over"], cwd=tmp_path, check=True)
+    code, said = attempt(
+        "livesteer", "run", "--dir", "new" if revise else "run", "--resume", "--", *solver, cwd=tmp_path
+    )
     assert bool(code) == (survey == "9" and not revise), said
     assert ('"repeatable handlers" is broken: pond.load' if code else PASSED) in said
 

@@ -139,7 +139,7 @@ def test_nor_after_a_checkpoint_that_alone_knows_the_actions_new_step(tmp_path):
             revise="1",
         )
         job.reach(20)
-        site.kill(*roles)
+        site.kill(*roles, *site.running("gateway"))
         job.leave(20)
         job.reach(40)
         site.kill(job.process)

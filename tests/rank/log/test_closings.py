@@ -91,7 +91,7 @@ def test_a_start_that_lacks_an_object_loses_no_confirmed_command(site: Deploymen
         mistaken = Job(site, "mistaken", last=70, resume="step30", pump=False).result()
         mended = Job(site, "mended", last=60, resume="step30", pump=True).state()
         outcome = patiently(run.history)[-1].outcome
-    assert (mended, outcome.status, "revise=" in mistaken) == (state, "applied", True)
+    assert (mended, outcome.status, "--take-over" in mistaken) == (state, "applied", True)
 
 
 @pytest.mark.parametrize("ending", ["before its first step", "while the gateway is down", "plainly"])

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 import livesteer
+from faults.taking_over import take_over
 from livesteer import UsageError
 from livesteer.launch import LaunchError
 from livesteer.model.entries import SCHEDULE, Command, Progress
@@ -40,15 +41,16 @@ def outcome(cluster):
         return run.history()[0].outcome
 
 
-@pytest.mark.parametrize(("cure", "status"), [("LIVESTEER_REVISE", "failed"), ("LIVESTEER_SKIP", "skipped")])
-def test_a_handler_whose_file_has_gone_stops_the_resume(surveyed, tmp_path, cure, status):
+@pytest.mark.parametrize(("skip", "status"), [([], "failed"), ([1], "skipped")])
+def test_a_handler_whose_file_has_gone_stops_the_resume(surveyed, tmp_path, skip, status):
     cluster = surveyed()
     (tmp_path / "survey").unlink()
     cluster.start_command(cluster.command)
     with pytest.raises(LaunchError, match=r"command 1 ended as applied .* ends as failed \(FileNotFoundError"):
         cluster.wait_simulation()
     assert outcome(cluster).status == "applied"
-    cluster.start_command(cluster.command, env={cure: "1"})
+    take_over(cluster, skip)
+    cluster.start_command(cluster.command)
     assert cluster.wait_simulation() == {"level": 0} and outcome(cluster).status == status
 
 

@@ -6,10 +6,10 @@ gateways can supply it, so the step that fires is the first that anybody can kno
 A firing is a group of the alarm's commands, whose arguments say what was seen. Every gateway submits it under the same
 name, so the log takes it once. It ends the alarm on the ranks.
 
-If a firing is skipped along with what may have caused it, the alarm is armed again (log/firings.py). If only the firing
+If a firing is skipped along with what may have caused it, the alarm is armed again (log/branch.py). If only the firing
 is skipped, an alarm that is beyond its limit by the same step has fired, and its action stays skipped.
 
-After a skip or a branch, the alarms from before it are *reopened*. The ranks repeat such an alarm's `forget`
+In a branch, the inherited alarms are *reopened*. The ranks repeat such an alarm's `forget`
 without waiting for a gateway, so it is tested to its last step even if that has passed, and may act afterwards.
 """
 
@@ -32,7 +32,7 @@ from livesteer.gateway.past.finishing import NO_CELL
 from livesteer.gateway.past.run_position import RunPosition
 from livesteer.gateway.recorder import Recorder
 from livesteer.log import Refused, Submission
-from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, MONITOR_KINDS, PAUSING, Command
+from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, Command
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.model.expressions import all_beside_float32
 from livesteer.past import series, spans
@@ -147,7 +147,7 @@ class Alarms:
         """What it saw, or nothing. The ranks know of it too, which counts if the log is from an older backup."""
         log, indices = self._log, self._book.firings.get(alarm.index, [])
         skipped = log.skipped
-        void = [it for it in indices if it in log.retested and (it in skipped or it in log.skipping)]
+        void = [it for it in indices if it in log.retested and it in skipped]
         for index in [it for it in indices if it not in skipped and it not in void][:1]:
             return self._book.commands[index].args | {"index": index}
         monitors = self._run_position.monitors
@@ -204,7 +204,7 @@ class Alarms:
     def _is_reopened(self, alarm: Placed) -> bool:
         return max(alarm.index, alarm.ended_by) <= self._log.reopened
 
-    async def _place_of(self, alarm: Placed, step: int) -> dict[str, bool]:
+    def _place_of(self, alarm: Placed, step: int) -> dict[str, bool]:
         """Whether a firing goes `ahead` of the commands that are left to repeat, and `outlives` its alarm's `forget`.
 
         It overtakes a logged `forget` only if a skip has changed its step, and no firing as early has come too late.
@@ -218,23 +218,19 @@ class Alarms:
             if not (is_reopened and is_changed) or min(late, default=STEP_MAX) <= step:
                 return {}
             outlives = len(late) < len(earlier) or step + _PROMPT_STEPS <= alarm.ended_step
-        may_wait = alarm.command.parts and self._log.attempt > 1
-        waits = await self._recorder.repeats_until() - self._run_state.reached if may_wait else 0
-        is_ahead = waits > (0 if is_reopened else _PROMPT_STEPS)  # A plain resume keeps its order if it can.
-        is_ahead = is_ahead and await self._may_overtake()
+        has_confirmed = self._log.saved > self._log.reopened  # A new action could change the outcome of such a command.
+        is_ahead = bool(alarm.command.parts) and self._run_state.applied < self._log.reopened and not has_confirmed
         return {place: True for place, is_so in zip(_PLACES, (is_ahead, outlives), strict=True) if is_so}
 
-    async def _may_overtake(self) -> bool:
-        """False if a new action could change an outcome that was confirmed since the newest skip or branch."""
-        log, run_state = self._log, self._run_state
-        acted = [it for it in log.actions_from(run_state.reached) if it > log.reopened]
-        repeated = max(run_state.applied, log.reopened) + 1, log.saved + 1
-        for first, end in spans.union([*[(it, it + 1) for it in acted], repeated]):
-            while first < end and (page := await log.entries(first - 1, end - first)):
-                if not all([_always_ends_alike(codec.decode_command(it.body)) for it in page]):
-                    return False
-                first += len(page)
-        return True
+    def _is_as_its_parent(self) -> bool:
+        """Whether a branch has changed nothing yet, and is still repeating. A new firing would make it differ."""
+        run_state, it = self._run_state, self._log.branching
+        if not it or self._log.attempt <= it.attempt:
+            return bool(it)
+        if it.changed_step is not None and run_state.reached >= it.changed_step:
+            return False
+        is_past_end = not run_state.paused and it.has_reached_end(run_state.reached - 1, run_state.time)
+        return run_state.applied < it.inherited or (it.has_end and not is_past_end)
 
     async def _test(self) -> None:
         async with self._lock:
@@ -300,7 +296,7 @@ class Alarms:
         log, name, client = self._log, alarm.command.args["name"], f"alarm:{alarm.index}"
         seen = {"alarm": name, "order": alarm.index, "step": watch.tested_step, "value": watch.value}
         seen |= {"unit": watch.last.form.unit if watch.last else "", "problem": watch.problem}
-        seen |= await self._place_of(alarm, watch.tested_step or 0)
+        seen |= self._place_of(alarm, watch.tested_step or 0)
         command = Command("", GROUP, seen | {"steps_missed": watch.missed}, alarm.command.user, client)
         command = replace(
             command, parts=alarm.command.parts, note=alarm.command.note, format=FORMAT, logged_at=time.time()
@@ -309,6 +305,7 @@ class Alarms:
             born = log.birth
             await self._book.follow_log()
             is_closed = log.sealed or self._recorder.broken or log.head - log.saved >= BACKLOG_MAX
+            is_closed = is_closed or self._is_as_its_parent()
             if is_closed or self.firing(alarm) or log.attempt != self._attempt or not self._run_state.is_current:
                 return
             if self._run_state.vitals.held > log.head:  # This may be an old copy of the log.
@@ -317,15 +314,6 @@ class Alarms:
             with suppress(Refused):
                 submission = Submission(client, born, seq, b"", codec.encode(command), kinds=command.kinds)
                 self._recorder.adopt(await log.submit(submission))
-
-
-def _always_ends_alike(command: Command) -> bool:
-    """Whether its outcome depends on no value of the run, and on none of the solver's code."""
-    if command.key:
-        return command.builtin and not ("field" in command.args or command.checked or command.effects)
-    if command.name == GROUP:
-        return all(map(_always_ends_alike, command.parts))
-    return command.name in MONITOR_KINDS or command.name in PAUSING
 
 
 def _note_of(alarm: Placed) -> str:

@@ -68,7 +68,7 @@ class Book:
 
     def counts(self, index: int, step: int, seen: int = 0) -> bool:
         """Whether a list shows the entry that was applied at that step, to a reader who has seen the entry `seen`."""
-        if index > self._repeated or (index <= seen and index not in self._log.skipping):
+        if index > self._repeated or index <= seen:
             return True
         return self._coverage.of(self._coverage.run, Seen(0, step, index)) is Cover.WHOLE
 
@@ -116,7 +116,8 @@ class Book:
             if not placed:
                 self.by_name, self._repeated = {}, log.saved * (log.attempt > 1)
             self._take_unlogged()
-            for outcome in outcomes:
+            added = {it: log.action_of(it) for it in log.added if it in self.commands}  # They run out of turn.
+            for outcome in filter(None, [*[it for it in outcomes if it.index not in added], *added.values()]):
                 self._place(outcome)
             self._end_unlisted()
             self._placed, self._forks = placed + len(saved), forks

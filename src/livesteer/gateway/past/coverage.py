@@ -69,7 +69,7 @@ class Coverage:
         return 0
 
     async def _has_changed(self, index: int, outcome: Outcome) -> bool:
-        if outcome.status not in _CHANGING or index in self._log.skipping:
+        if outcome.status not in _CHANGING:
             return False
         commands = [codec.decode_command(it.body) for it in await self._log.entries(index - 1, 1)]
         return any([it.key for command in commands for it in (command, *command.parts)])

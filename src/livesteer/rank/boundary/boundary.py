@@ -100,6 +100,7 @@ class Boundary:
         self._voter = voter = Voter(commands, comm, writer, accounts, objects, gateways, publisher.report)
         pace = accounts.controller.orders if opening.attempt else MonitorsPace()  # A replay has no budget.
         self._duties = Duties(commands.orders, objects, comm, commands.resumed, shelf, pace, accounts.laps)
+        self._duties.has_budget = commands.pauses.has_budget
         commands.resumed.duties.clear()
         self._situation = Situation(Due(self._ledger.applied), may_copy=gateways > 0)
         self.presenter = Presenter(

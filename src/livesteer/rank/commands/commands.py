@@ -40,11 +40,13 @@ from livesteer.model.entries import (
     GROUP,
     KINDS,
     MONITOR_KINDS,
+    PAUSE,
     PAUSING,
     RAN,
     SAVE,
     SCHEDULE,
     STOP,
+    Branching,
     Cause,
     Command,
     Outcome,
@@ -64,7 +66,7 @@ from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.collectives.comm import Counting, Timed, anywhere, least_of
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands.applier import Applier, Arrays
-from livesteer.rank.commands.firings import Firings
+from livesteer.rank.commands.out_of_turn import OutOfTurn
 from livesteer.rank.commands.outcomes import Outcomes
 from livesteer.rank.commands.overruns import Stopwatch
 from livesteer.rank.commands.pauses import Pauses
@@ -145,7 +147,9 @@ class Commands:
         self._repeats = Repeats(script, resumed.index, opening.revise)
         dropped = resumed.schedules.keys() & script.skipped
         self._skipped = {*resumed.skipped, *dropped}
-        self._outcomes = Outcomes(self._comm, comm, self._fates, self._repeats, self.timeline, self._skipped)
+        self._outcomes = Outcomes(
+            self._comm, comm, self._fates, self._repeats, self.timeline, self._skipped, not opening.attempt
+        )
         self._kinds = set(resumed.kinds)  # The state is made of entries of these kinds.
         self._names = deque(resumed.names, BACKLOG_MAX)
         self._held_until = -math.inf  # The next entry comes after this step.
@@ -165,13 +169,17 @@ class Commands:
         if self._attempt > 1:
             self.orders.begin_attempt(self._attempt, max(resumed.attempt, 1), resumed.step)
         self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
+        self._branching = script.branching or Branching()
+        if self._branching.has_end and not self._branching.has_reached_end(resumed.step, resumed.time):
+            self.pauses.head_for(self._branching)
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self._timings = Timings(self._comm, self.targets)
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
         self._plans_step = -math.inf  # The series have been read at this step.
         self.deletions = Deletions(comm, source.lookout, resumed)
         # These of the checkpoint's have yet to be held against what was deleted after it.
-        self._inherited = self._waiting(but={*script.skipped, *opening.revise})
+        self._inherited = self._waiting(but=script.skipped)
+        self._inherited = {index: it for index, it in self._inherited.items() if not self._repeats.may_revise(index)}
 
         # Where the solver's calls have got to.
         self.phase = STARTING
@@ -183,11 +191,12 @@ class Commands:
         self._owing = 0  # The reactions that series share see the index of the newest. It is 0 before format 6.
 
         self.payloads.skipped = frozenset(script.skipped)
+        self.payloads.added = script.out_of_turn.keys()
         self.payloads.expect_script(resumed.index + len(script.entries))
         if not self.ledger.take(script.entries):
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
         self.ledger.end_script()
-        self._firings = Firings(script, self.ledger)
+        self._out_of_turn = OutOfTurn(script, self.ledger, resumed.step)
         self._old_timed = self._find_old_timed_actions(script)
         if self._attempt and comm.rank == 0 and (closings := self._repeats.next_closing()):
             logger.warning("%s", cannot_pass(closings))
@@ -195,7 +204,7 @@ class Commands:
     @property
     def expecting(self) -> bool:
         """Whether something may run at the next boundary whatever the ballot says. It is the same on all ranks."""
-        actions = self._schedules.waiting or self._firings.waiting
+        actions = self._schedules.waiting or self._out_of_turn.waiting
         return bool(self._repeats.steps or actions or self._plans.running or self.pauses.pending)
 
     @property
@@ -204,7 +213,7 @@ class Commands:
         schedules = self._schedules
         reactions = self._reactions.by_effect
         reacts = reactions and (schedules.waiting or self._plans.may_cause(reactions))
-        actions = schedules.for_fields or self._firings.waiting
+        actions = schedules.for_fields or self._out_of_turn.waiting
         return bool(self._repeats.steps or actions or reacts or self.pauses.pending)
 
     @property
@@ -299,7 +308,7 @@ class Commands:
         """
         applied = self.ledger.applied
         if self._attempt > 1:
-            self._firings.find(ready)
+            self._out_of_turn.find(ready)
         if not self._may_run_first():
             return [], ready if may_meet else applied
         first = self._sharing_a_vote(ready)
@@ -368,15 +377,21 @@ class Commands:
                 self._outcomes.diverge(why)
         if self._fates.unwritten:
             self._fates.write(None)
-        self.pauses.reach(self.timeline.step, self.is_ending)
+        has_arrived = self.pauses.reach(self.timeline, self.is_ending)
         if self._plans.running and self._plans_step != self.timeline.step:
             _native.without_traps(self._follow_plans, ())
         self._compare_times()
         self.timeline.untimed_call |= self.timeline.time is None  # Another rank may have given none.
         if self._attempt > 1:
-            self._firings.find(last)
-        if self._has_next(last) or self._due_actions() or (self._firings.waiting and self._firings.due(self.step)):
+            self._out_of_turn.find(last)
+        if (
+            self._has_next(last)
+            or self._due_actions()
+            or (self._out_of_turn.waiting and self._out_of_turn.due(self.step))
+        ):
             self._run_batch(last, allowed_s)
+        if has_arrived:
+            self._stand_at_end()
         if self._reactions.owed and not self.is_ending:  # A command that sealing brings may share them.
             _native.without_traps(self._react_to_series, ())
         if self.failures.held is not None and not self.is_ending and (self.failures.spoiled or not self.pauses.paused):
@@ -537,7 +552,7 @@ class Commands:
         """Collective, at the first boundary. A solver that gives no time is taken to have given none then."""
         indices, self._old_timed = self._old_timed, []
         if anywhere(self._uncounted, not self.timeline.untimed_call):
-            self._outcomes.diverge(old.cannot_repeat_timed(indices))
+            self._outcomes.diverge(old.cannot_repeat_timed(indices, not self._attempt))
 
     def _drain(self) -> None:
         self._sealer.share_takeover()
@@ -559,8 +574,6 @@ class Commands:
         """Whether the next entry is for this boundary."""
         ledger = self.ledger
         repeats = self._repeats
-        if ledger.applied + 1 in repeats.skipping:
-            return self._has_come_to_skip(last)
         if ledger.applied + 1 in self.payloads.skipped:
             return bool(repeats.steps) or ledger.applied < last
         if repeats.steps:
@@ -582,21 +595,6 @@ class Commands:
 
     def _is_past(self, held_until: float) -> bool:
         return self._unseen_step > max(held_until, self._repeated_at, self._repeats.acted_step)
-
-    def _has_come_to_skip(self, last: int) -> bool:
-        """Passing the entry saves its skip for good. So it waits for its own turn, or until it holds up another."""
-        repeats = self._repeats
-        skipped = self.payloads.skipped
-        for place, entry in enumerate(self.ledger.pending):
-            if entry.index in skipped and entry.index not in repeats.skipping:
-                continue
-            if place < len(repeats.steps):
-                is_due = repeats.steps[place] <= self.timeline.step
-            else:
-                is_due = entry.index <= last and self._is_past(repeats.held_until(entry))
-            if is_due or entry.index not in skipped:
-                return is_due
-        return False
 
     def _waits_for_publish(self) -> bool:
         """Whether closing applied the next entry to an object that the solver has yet to declare. Collective.
@@ -638,11 +636,12 @@ class Commands:
             self._apply_entry(overdue=True)
         if self._schedules.waiting:
             self._run_actions()
-        if self._attempt != 1:
-            self._run_firings()
+        additions = self._run_firings() if self._attempt != 1 else None
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
         may_share = True
         while self.tentative.passed or self._has_next(last):
+            if additions:
+                self._run_additions(additions, self.ledger.applied + 1)
             if self._reactions.owed:
                 self._react_to_series(decode_command(self.ledger.pending[0].body))
             if may_share and not self.tentative.passed and self.ledger.applied + 1 != self.tentative.stopped_at:
@@ -657,6 +656,8 @@ class Commands:
             is_timed = watch and self.runs_solver(command) and any(map(self.runs_solver, self._commands_until(last)))
             if watch and is_timed and watch.is_up():
                 last = 0
+        if additions:
+            self._run_additions(additions, math.inf)
 
     def _note_passed(self) -> bool:
         """The short way for new entries that have run, passed their vote and have no reaction. False if none has."""
@@ -701,7 +702,7 @@ class Commands:
     def _may_run_first(self) -> bool:
         """False if anything that needs a collective may have to come before the entries. Actions are seen to later."""
         reacts = self._plans.running and self._plans.may_cause(self._reactions.by_effect)
-        comes_first = reacts or self._firings.waiting or self._old_timed or self._inherited
+        comes_first = reacts or self._out_of_turn.waiting or self._old_timed or self._inherited
         return not (comes_first or self._outcomes.diverged or self.timeline.step > self._repeats.closing_step)
 
     def _sharing_a_vote(self, last: int, passed_over: int = 0) -> list[Command]:
@@ -713,7 +714,12 @@ class Commands:
             count = min(max(last - self.ledger.applied, 0), COMMANDS_MAX)
         commands = []
         for entry in islice(self.ledger.pending, passed_over, count):
-            if entry.index in self.payloads.skipped or not self._applier.may_try(command := decode_command(entry.body)):
+            command = decode_command(entry.body)
+            if (
+                entry.index in self.payloads.skipped
+                or command.at_step is not None
+                or not self._applier.may_try(command)
+            ):
                 break
             if self._attempt > 1 and not (repeats.steps or self._is_past(repeats.held_until(entry))):
                 break
@@ -765,13 +771,19 @@ class Commands:
         index = entry.index
         command = passed.command if passed else decode_command(entry.body)
         self._names.append(name_of(client_in_log(command.user, command.client), command.seq))
-        step = saved.step if saved and index in self.payloads.skipped else self.timeline.step
+        step = saved.step if saved and saved.status == "skipped" else self.timeline.step
         if passed:
             result = self._finish(passed, saved)
         elif index in self.payloads.skipped:
             self._skipped.add(index)
             result = Result("skipped", True)
             saved = None
+        elif command.at_step is not None:
+            result = Result("applied", True)
+        elif saved and self._is_left_out(index, saved):
+            result = Result("skipped", True)
+            if command.kinds >= {SCHEDULE}:
+                self._outcomes.note_action(index, result)
         elif saved and saved.status in FINAL and self._repeats.binds(saved) and not self._would_apply(command, saved):
             result = self._refuse_again(index, command, saved, self._rules_of(index, command))
         elif not command.key and command.name not in KINDS:
@@ -807,14 +819,24 @@ class Commands:
         self._outcomes.note(receipt, saved)
         if command.key or command.name == GROUP:
             self._timings.note(command, receipt, self.pauses.paused)
-        if index in self._repeats.skipping and index <= self._repeats.last_saved:
-            self._outcomes.note_revision(receipt)
         if not command.key:
             self._kinds.update(command.kinds & KINDS)
             if command.name in (SCHEDULE, CANCEL) and index not in self.payloads.skipped:
                 self.payloads.set_aside(index, command.uploads, self._schedules.waiting)
             self._run_actions(self.timeline.before if overdue else None)
         return None if saved else command
+
+    def _is_left_out(self, index: int, saved: Outcome) -> bool:
+        """Whether a branch has come to its end before this inherited entry, in this attempt or an earlier one."""
+        return saved.status == "skipped" or ((saved.step or 0) > self.timeline.step and index not in self.orders.ahead)
+
+    def _stand_at_end(self) -> None:
+        """A branch gives up what it has inherited from later steps. It stands unless it has been further before."""
+        self._outcomes.start_timing()
+        while self._repeats.steps and self.ledger.applied < self._branching.inherited:
+            self._apply_entry()
+        self._outcomes.compare_with_log()
+        self.pauses.paused &= not self._repeats.steps
 
     def _finish(self, passed: Passed, saved: Outcome | None) -> Result:
         """Do what had to wait for the vote."""
@@ -976,6 +998,8 @@ class Commands:
             if reason := self.pauses.objection(command, self.is_ending):
                 return refusal(Cause.PAUSE, reason)
             self.pauses.obey(command, self.step)
+        elif command.name != PAUSE and self.ledger.applied > self._branching.inherited:
+            self.pauses.paused = False  # A branch has been told to go on from its end.
         return Result("applied", True)
 
     def _save(self, saved: Outcome | None) -> Result:
@@ -1026,8 +1050,10 @@ class Commands:
             return refusal(Cause.ORDER, "the alarm had been forgotten")
         return None if group.parts else Result("applied", True)
 
-    def _run_firings(self) -> None:
-        for index, group in self._firings.take(self.step):
+    def _run_firings(self) -> deque[tuple[int, Command]]:
+        """Returns the additions that are due, which come after the inherited entries."""
+        due = self._out_of_turn.take(self.step)
+        for index, group in [it for it in due if it[1].at_step is None]:
             if self.orders.ahead.get(index) == group.args["order"]:
                 continue
             if not self.orders.fire(index, group):
@@ -1037,6 +1063,19 @@ class Commands:
             elif group.parts:
                 self.orders.ahead[index] = group.args["order"]
                 self._run_action(index, replace(group, parts=(group,)))
+        return deque([it for it in due if it[1].at_step is not None])
+
+    def _run_additions(self, additions: deque[tuple[int, Command]], last: float) -> None:
+        """Those up to this index."""
+        while additions and additions[0][0] <= last:
+            index, command = additions.popleft()
+            self._kinds.update(command.kinds)
+            if command.key:
+                self._run_action(index, replace(command, parts=(command,)))
+                continue
+            result = self._begin_plan(index, command) if command.name == FOLLOW else self._order(index, command, None)
+            self._repeats.note_run(index)
+            self._outcomes.note_action(index, result, self._repeats.actions.get(index))
 
     def _due_actions(self) -> Sequence[int]:
         return self._schedules.due(self.timeline.now) if self._schedules.waiting else ()

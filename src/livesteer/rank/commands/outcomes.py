@@ -1,7 +1,7 @@
 """Notes what became of each command, and holds that against what earlier attempts have saved in the log.
 
 A command that is repeated must end as the log says. If it doesn't, the attempt has diverged: it raises, and
-nothing of it is shown or saved from then on. Only an outcome that `revise` names is replaced in the log.
+nothing of it is shown or saved from then on. Only a branch may replace an outcome in the log.
 """
 
 from __future__ import annotations
@@ -15,6 +15,7 @@ from msgspec.structs import astuple, replace
 from livesteer.model.entries import (
     RAN,
     Outcome,
+    cure_for,
     times_differ,
 )
 from livesteer.model.errors import UsageError
@@ -38,6 +39,7 @@ class Outcomes:
         repeats: Repeats,
         timeline: Timeline,
         skipped: set[int],
+        is_replay: bool,
     ) -> None:
         self.diverged = ""  # This says why the attempt is not the run's, if it isn't.
         self.repeated: list[tuple[Receipt, Outcome]] = []  # This batch's repeats stand beside what the log has saved.
@@ -49,6 +51,7 @@ class Outcomes:
         self._repeats = repeats
         self._timeline = timeline
         self._skipped = skipped
+        self._is_replay = is_replay
         self._actions = 0
         self._lapped_at = 0.0
         self._warned_of: int | None = None  # The closing at this step has had its warning.
@@ -100,10 +103,10 @@ class Outcomes:
                     self._fates.watch(receipt)
                 continue
             # No rank knows the whole shortfall, so one that a skip may have changed is sent up again.
-            is_recounted = now.status == "partial" and self._skipped and not self._repeats.is_firm(saved)
+            is_recounted = now.status == "partial" and not self._repeats.is_firm(saved)
             if differs or receipt.step != saved.step or saved.is_provisional or is_recounted:
                 self.note_revision(receipt)
-            elif self._skipped and saved.time is not None:
+            elif (self._skipped or self._repeats.may_revise(saved.index)) and saved.time is not None:
                 self.to_retime.append((receipt, saved.time))
         self.revise_times()
 
@@ -122,15 +125,11 @@ class Outcomes:
         raise UsageError(why)
 
     def disagree(self, saved: Outcome, now: str) -> NoReturn:
-        index = saved.index
         reason = f" ({saved.error})" * (saved.status == "failed")
-        skips = ", but the skips that it has come to stay" * bool(self._repeats.skipping & self._skipped)
         self.diverge(
             f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. "
-            f"No new outcome has been saved{skips}. Mend the cause and start again. Or leave it out for good with "
-            f"skip=[{index}], or accept the change "
-            f"with revise=[{index}]. LIVESTEER_SKIP and LIVESTEER_REVISE do the same, and "
-            f"LIVESTEER_REVISE={index}-{max(self._repeats.last_saved, index)} accepts those of all later commands too"
+            f"No new outcome has been saved. Mend the cause and start again. Or "
+            + cure_for([saved.index], self._is_replay)
         )
 
     def warn_of_closing(self, saved: Outcome, overdue: bool, closing: bool) -> None:

@@ -13,8 +13,9 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.budget import clock
-from livesteer.model.entries import ADVANCE, PAUSE, Command
-from livesteer.rank.collectives.comm import Communicator
+from livesteer.model.entries import ADVANCE, PAUSE, Branching, Command
+from livesteer.rank.collectives.comm import Communicator, anywhere
+from livesteer.rank.commands.timeline import Timeline
 
 _NAP_S = 0.01  # between two ballots
 _POLL_S, _POLLS = 2e-4, 2000  # After so many looks, each later than the last, a rank has hung.
@@ -24,6 +25,7 @@ class Pauses:
     def __init__(self, comm: Communicator, allowed: bool, attempt: int) -> None:
         self.paused = False
         self.next_stop = math.inf  # the step that an `advance` is bound for
+        self.heading_for: Branching | None = None  # A branch has no budget until it stands at this end.
         self._comm = comm
         self._allowed = allowed
         self._attempt = attempt
@@ -33,7 +35,13 @@ class Pauses:
     @property
     def pending(self) -> bool:
         """Whether the run may stand at the next boundary."""
-        return self.paused or self.next_stop < math.inf
+        return self.paused or self.next_stop < math.inf or self.heading_for is not None
+
+    def has_budget(self) -> bool:
+        return self.heading_for is None
+
+    def head_for(self, end: Branching) -> None:
+        self.heading_for, self._allowed = end, True
 
     def objection(self, command: Command, is_ending: bool) -> str:
         if not self._allowed:
@@ -50,13 +58,24 @@ class Pauses:
         self._at_most_s = command.args.get("at_most_s", self._at_most_s)
         self._until = None
 
-    def reach(self, step: int, is_ending: bool) -> None:
-        """Call it before a boundary's commands. The first boundary always does, so no SIGTERM goes unseen."""
+    def reach(self, timeline: Timeline, is_ending: bool) -> bool:
+        """Call it before a boundary's commands. The first boundary always does, so no SIGTERM goes unseen.
+
+        Returns whether a branch has come to its end. It is collective while that is a model time, and still to come.
+        """
         if self._allowed:
             _native.watch_sigterm()
-        if is_ending or step >= self.next_stop:
+        if is_ending or timeline.step >= self.next_stop:
             self.paused = not is_ending
             self.next_stop = math.inf
+        if not (end := self.heading_for):
+            return False
+        has_arrived = end.has_reached_end(
+            timeline.step, timeline.time_before if timeline.time is None else timeline.time
+        )
+        if has_arrived := has_arrived if end.until_time is None else anywhere(self._comm, has_arrived):
+            self.paused, self.heading_for, self._at_most_s, self._until = not is_ending, None, math.inf, None
+        return has_arrived
 
     def vote(self) -> float:
         """0 to go on."""

@@ -13,7 +13,7 @@ import json
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from livesteer.model.entries import Command, Progress
+from livesteer.model.entries import Command, Progress, cure_for
 from livesteer.model.spec import name_in
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.log.takeover import Lookout
@@ -69,8 +69,8 @@ class Deletions:
                 return (
                     f"this attempt has left out a delete of {name!r} that followed its checkpoint, so the commands "
                     f"{indices}, which wait for that object, would reach the next of its name. Delete an object before "
-                    f"the checkpoint, or else declare and delete it again when resuming. Or pass skip={indices} to "
-                    f"leave them out, or revise={indices} if it is the same object"
+                    f"the checkpoint, or else declare and delete it again when resuming. If it is the same object, "
+                    + cure_for(indices)
                 )
         return ""
 

@@ -30,8 +30,8 @@ def cannot_pass(closings: list[Outcome]) -> str:
     return (
         f"close() applied the commands {indices} after step {step}, and only close() can repeat them, so this attempt "
         f"can't go past that step. Go on from a checkpoint that was taken after that close(); an attempt that ends at "
-        f"step {step} can write one. Or leave them out with skip={indices}. To avoid this in future, pass last=True to "
-        "the job's final apply"
+        f"step {step} can write one. Or leave them out with `livesteer branch NEW_DIR --take-over --skip "
+        f"{','.join(map(str, indices))}`. To avoid this in future, pass last=True to the job's final apply"
     )
 
 

@@ -42,11 +42,9 @@ class LogClient:
         self._patience_s = RESUME_S  # what is left of the time that failed tries may take, or at closing all tries
         self._closing = False
 
-    def begin(
-        self, progress: Progress | None, skip: list[int], revise: list[int], keep: list[int], abandons: int
-    ) -> tuple[int, Script]:
+    def begin(self, progress: Progress | None, abandons: int) -> tuple[int, Script]:
         """This attempt's number, and the entries that it must apply at their saved steps."""
-        if progress is None and not skip and self._is_first():
+        if progress is None and self._is_first():
             return 1, Script(self.cluster.origin, attempt=1, lineage=Lineage())
         attempt, nonce = 0, secrets.token_hex(8)
         if progress:  # the log has no use for its values and arguments, which can outgrow any message
@@ -62,9 +60,7 @@ class LogClient:
         while not attempt:
             newest = self._call(tree.Fetch(_BEYOND_ANY_LOG)).attempt
             try:
-                attempt = self._ask_to_begin(
-                    tree.Begin(nonce, progress, skip, newest, abandons, revise=revise, begun=begun, keep=keep)
-                ).number
+                attempt = self._ask_to_begin(tree.Begin(nonce, progress, newest, abandons, begun=begun)).number
             except UsageError:
                 self._show_the_others(progress)
                 raise
@@ -119,7 +115,7 @@ class LogClient:
         for _ in self.cluster.gateways if progress and len(self.cluster.gateways) > 1 else ():
             turn = self._turn
             with suppress(SteeringError, OSError):
-                self._try(tree.Begin(secrets.token_hex(8), progress, [], _BEYOND_ANY_LOG, 0), FIRST_S, 2.0)
+                self._try(tree.Begin(secrets.token_hex(8), progress, _BEYOND_ANY_LOG, 0), FIRST_S, 2.0)
             self._turn = turn + 1
 
     def _is_first(self) -> bool:

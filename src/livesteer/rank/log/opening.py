@@ -42,7 +42,7 @@ from livesteer.rank.collectives.failures import end_job
 from livesteer.rank.log.launched import check_launch
 from livesteer.rank.log.ledger import decode_command, may_have_blobs
 from livesteer.rank.log.sender import Sender
-from livesteer.rank.log.takeover import Lookout
+from livesteer.rank.log.takeover import Lookout, check_not_replaced
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -50,6 +50,10 @@ if TYPE_CHECKING:
     from livesteer.rank.log.run_folder import RunFolder
 
 _INDICES_MAX = 1 << 20
+_CHANGING_THE_PAST = (
+    "To change a run's past, end its processes, run `livesteer branch NEW_DIR --take-over`, with --skip for "
+    "commands to leave out, and go on in NEW_DIR. Later commands may then end differently, and alarms are tested anew"
+)
 logger = logging.getLogger(__name__)
 
 
@@ -98,7 +102,7 @@ class AttemptStart(Struct, frozen=True):
     cluster: Cluster | None = None
     error: str = ""
     unsaved: Unsaved | None = None
-    revise: list[int] = []  # the commands that may end otherwise than the log says
+    revise: list[int] = []  # In a replay, these commands may end otherwise than the log says.
 
     @property
     def budget(self) -> float:
@@ -135,13 +139,13 @@ class LogSource:
         steered = self._folder and not self._replay
         return AttemptStart(Script(""), cluster=_for_ranks(load_cluster(self._folder or "")) if steered else None)
 
-    def open(self, progress: Progress | None, skip: list[int], revise: list[int], keep: list[int]) -> AttemptStart:
+    def open(self, progress: Progress | None, skip: list[int], revise: list[int]) -> AttemptStart:
         if self._replay:
             from livesteer.log.script import WholeLog
 
             log = WholeLog.read(self._replay)
             progress = _adopt(progress, log.run_id)
-            script = self._with_blobs(log.replay(progress, skip, revise, keep), progress)
+            script = self._with_blobs(log.replay(progress, skip, revise), progress)
             return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()), revise=revise)
         if not self._folder:
             if not progress:
@@ -152,14 +156,16 @@ class LogSource:
         from livesteer.rank.log.log_client import LogClient
         from livesteer.rank.log.run_folder import RunFolder
 
+        if skip or revise:
+            raise UsageError(f"a resume no longer takes skip or revise, nor their variables. {_CHANGING_THE_PAST}")
         cluster = load_cluster(self._folder)
+        check_not_replaced(Path(self._folder), cluster.run_id)
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.origin)
-        revise = [*revise, *range(1, cluster.branch.revisable + 1)] if cluster.branch else revise
-        attempt, script = self._client.begin(progress, skip, revise, keep, _abandoned_attempt(cluster.run_id, progress))
+        attempt, script = self._client.begin(progress, _abandoned_attempt(cluster.run_id, progress))
         self.run_folder = RunFolder(Lookout(Path(self._folder), cluster.run_id, attempt), cluster)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
-        return AttemptStart(self._with_blobs(script, progress), progress, attempt, _for_ranks(cluster), revise=revise)
+        return AttemptStart(self._with_blobs(script, progress), progress, attempt, _for_ranks(cluster))
 
     def seal(self, attempt: int, step: int, after: int | None, digest: bytes = b"") -> Ending:
         """Close the log, and get the entries that follow `after`, whose hash is `digest`, as far as they can be had."""
@@ -210,7 +216,7 @@ class LogSource:
         """Make sure of the arrays of the script and of waiting schedules, while all ranks can be told of a failure."""
         self._skipped = set(script.skipped)
         commands = {it.index: decode_command(it.body) for it in script.entries if may_have_blobs(it.body)}
-        commands |= progress.schedules if progress else {}
+        commands |= script.out_of_turn | (progress.schedules if progress else {})
         self._fetch_blobs([it for index, it in commands.items() if index not in self._skipped])
         return script
 
@@ -274,7 +280,9 @@ def open_run(
             _refuse_unless(wishes.unsteered or os.environ.get("LIVESTEER_UNSTEERED") == "1", progress)
         if progress and TRACK in progress.duties:
             tracks[TRACK] = progress.duties.pop(TRACK)
-        return source.open(progress, skip, revise, _indices("keep", wishes.keep))
+        if _indices("keep", wishes.keep):
+            raise UsageError(f"keep and LIVESTEER_KEEP have been removed. {_CHANGING_THE_PAST}")
+        return source.open(progress, skip, revise)
 
     node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
     if named and (cluster := _on_first_rank(comm, source.describe).cluster):

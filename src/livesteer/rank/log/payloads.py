@@ -18,6 +18,7 @@ class Payloads:
 
     def __init__(self, folder: Path | None, comm: Communicator, read: Callable[[Blob], bytes]) -> None:
         self.skipped: frozenset[int] = frozenset()
+        self.added: Container[int] = ()  # Rank 0 has these entries' arrays too, since they run out of turn.
         self._folder, self._comm, self._read = folder, comm, read
         self._mapped: dict[int, list[np.ndarray]] = {}  # by entry
         self._scheduled: dict[int, list[np.ndarray]] = {}  # for actions that have yet to run, by entry
@@ -33,7 +34,7 @@ class Payloads:
 
     def hold(self, index: int, blobs: list[Blob]) -> bool:
         """Map the files that the agent has staged. A mapping outlives its file and the agent, and copies on write."""
-        if not blobs or index <= self._scripted or index in self.skipped:
+        if not blobs or index <= self._scripted or index in self.skipped or index in self.added:
             return True
         if self._folder is None:
             return False
@@ -67,7 +68,7 @@ class Payloads:
         mapped, comm, arrays = self._mapped.pop(index, []), self._comm, []
         self._relay.note_applied(blobs)
         for place, blob in enumerate(blobs):
-            if index <= self._scripted:
+            if index <= self._scripted or index in self.added:
                 data = np.asarray(bytearray(comm.broadcast(self._read(blob) if comm.rank == 0 else None, 0)))
             else:
                 data = np.asarray(mapped[place])

@@ -1,6 +1,6 @@
 """What earlier attempts made of the commands that this one has yet to apply. It is the same on all ranks.
 
-An outcome is *firm* unless the attempt was told that it may `revise` it. A firm one must come out the same again.
+An outcome is *firm*, and must come out the same again, unless a branch has changed the run or a replay may `revise` it.
 
 What `close()` applied came after all the solver's work at that step, so only `close()` repeats it (ending.py).
 
@@ -36,6 +36,7 @@ class Repeats:
         self._index = applied + 1
         self._outcomes = {index: with_fields(it) for index, it in script.outcomes.items()}
         self._revise = frozenset(revise)
+        self._revisable = script.branching.revisable if script.branching else 0
         self._times, self._unsure = deque(script.times), range(script.unsure[0], script.unsure[1] + 1)
         self._ran = deque(sorted((it.step or 0, it.index) for it in self.actions.values() if it.status in RAN))
         skipped = set(script.skipped)
@@ -44,7 +45,6 @@ class Repeats:
         self._earlier, self._last_actions = script.earlier, frozenset(script.last_actions)
         self._last_step = script.last_step
         self.holds, self.retried_after = script.holds, script.retried_after
-        self.skipping = frozenset(script.skipping)
         self._reached: int | None = None  # the last boundary that was some entry's saved step
         self._old_closings = script.old_closings
         closings = [it for it in script.outcomes.values() if it.closing and not self.is_old_closing(it)]
@@ -108,7 +108,10 @@ class Repeats:
         return saved.action or saved.revised or saved.index not in self._unsure
 
     def is_firm(self, saved: Outcome) -> bool:
-        return self.binds(saved) and saved.index not in self._revise
+        return self.binds(saved) and not self.may_revise(saved.index)
+
+    def may_revise(self, index: int) -> bool:
+        return index <= self._revisable or index in self._revise
 
     def has_firm_step(self, action: Outcome, rules: Rules) -> bool:
         """Formats 1 and 2 kept no revisions, and an old closing's place is open, so actions among those may move."""

@@ -15,7 +15,7 @@ from threading import Thread
 from typing import TypeVar
 
 from livesteer.log.disk import sync_folder
-from livesteer.model.errors import SteeringError
+from livesteer.model.errors import SteeringError, UsageError
 
 T = TypeVar("T")
 _GLANCE_S = 0.25
@@ -29,6 +29,20 @@ def started_file(folder: Path, run_id: str) -> Path:
 def closed_file(folder: Path, run_id: str) -> Path:
     """It holds the number of the last attempt to have closed, by which `tend` tells an end from a death."""
     return folder / f"closed-{run_id}"
+
+
+def replaced_file(folder: Path, run_id: str) -> Path:
+    """It names the folder of the branch that has taken the run's place."""
+    return folder / f"replaced-{run_id}"
+
+
+def check_not_replaced(folder: Path, run_id: str) -> None:
+    with suppress(FileNotFoundError):
+        branch = os.fsdecode((path := replaced_file(folder, run_id)).read_bytes())
+        raise UsageError(
+            f"the branch in {branch} has taken this run over, so go on there. To give that up with all that it has "
+            f"acked, remove it and {path}"
+        )
 
 
 def attempt_in(path: Path) -> int:

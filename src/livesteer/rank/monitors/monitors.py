@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import os
+from collections.abc import Callable
 from operator import attrgetter
 from typing import Any
 
@@ -41,6 +42,7 @@ class Duties:
         self.busy: list[Duty] = []  # those that have monitors to serve
         self.looking = False  # whether any needs the objects at the next `publish`
         self.has_work = False  # whether that must call `serve`. Otherwise `pass_over` will do, if any is busy.
+        self.has_budget: Callable[[], bool] = lambda: True  # While it is false, no monitor yields.
         self._monitors = orders
         self._objects = objects
         self._comm = comm
@@ -74,7 +76,7 @@ class Duties:
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
         """True if the agent has news."""
-        if self._pace.is_choice_due:
+        if self._pace.is_choice_due and self.has_budget():
             self._choose(mark[0])
         self._laps.start()
         news = [it.serve(mark, pieces_of, node) for it in self.busy]

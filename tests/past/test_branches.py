@@ -1,0 +1,196 @@
+"""Branches with additions, skips, alarms, ends and crashes, against the pond's closed form. `PAST_SEEDS=300` runs more.
+
+The expected history is worked out here from the parent's, and the pond's depth from that. Only the step at which a new
+firing acts is taken from the branch.
+"""
+
+from __future__ import annotations
+
+import os
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from livesteer.client import branches
+from tests.past.ponds import DEPTH, POND, SHUT, Pond, branch, gateways, pour, reach, resume, water
+from tests.past.test_firm_monitors import day, order
+from tests.past.test_records import alarms, do, read, start
+from tests.simulator.world import World
+
+PROMPT_STEPS = 10  # as the manual has it
+
+
+class Timed(Pond):
+    def declare(self):
+        super().declare()
+        apply = self.steering.apply
+        self.steering.apply = lambda step, **named: apply(step, step / 10, **named)
+
+
+def history(user):
+    return [it for it in user.call(lambda run: run.history(0, 1000)) if not (it.outcome and it.outcome.action)]
+
+
+def checked(user, add):
+    return user.call(lambda run: branches.additions(run, add, None))[0]
+
+
+def stands(world):
+    world.until(
+        lambda: all([it.steering and it.steering._commands.pauses.paused for it in world.job.ranks]), "no end", 90
+    )
+    world.run(3)
+
+
+def depths(sets, last):
+    """By step. `sets` are (step, inflow), in the order in which they apply."""
+    inflows, found = dict(sets), [0.0, 0.0]
+    inflow = inflows.get(0, 0.0)
+    for step in range(1, last):
+        inflow = inflows.get(step, inflow)
+        found.append(found[-1] + inflow)
+    return found
+
+
+def inflows_of(record):
+    return [
+        it.args["inflow"] for it in record.command.of_objects if "inflow" in it.args and record.command.name != "alarm"
+    ]
+
+
+class Study:
+    """One branch after another, each of the last."""
+
+    def __init__(self, world, random):
+        self.world, self.random, self.user, self.names = world, random, start(world), iter(range(1000))
+        self.first = do(self.user, "record", "quay", *DEPTH).step
+
+    def live(self):
+        world, random = self.world, self.random
+        for deed in ["inflow", *random.choices(("alarm", "inflow", "inflow", "gate"), k=5)]:
+            if deed == "alarm":
+                do(self.user, "alarm", self.name(), *DEPTH, above=water(world.job) + random.randint(5, 40), then=SHUT)
+            else:
+                pour(self.user, **{deed: random.choice((0, 0.5, 1, 2))})
+            world.run(random.choice((0.1, 0.5, 1.5)))
+        pour(self.user, inflow=0)
+        world.run(1)
+
+    def name(self):
+        return f"name{next(self.names)}"
+
+    def addition(self, last):
+        random = self.random
+        step = random.choice([random.randint(1, last), *[it.outcome.step for it in self.before if it.outcome][-3:]])
+        alarm = {"name": self.name(), "view": "depth", "above": random.randint(5, 90), "then": SHUT}
+        kinds = [("set", {"inflow": float(random.randint(0, 3))})] * 2 + [("alarm", alarm)]
+        return min(step, last), ("pond", *random.choice([*kinds, ("record", {"name": self.name(), "view": "depth"})]))
+
+    def branch(self):
+        world, random, self.before = self.world, self.random, history(self.user)
+        ran = [it for it in self.before if it.outcome and it.outcome.status == "applied"]
+        ours = [it for it in ran if it.index > 1 and "alarm" not in it.command.args and it.command.name != "proceed"]
+        self.skip = {it.index for it in random.sample(ours, min(len(ours), random.choice((0, 1, 2))))}
+        self.end = random.randint(self.first + 20, world.job.step)
+        self.add = [self.addition(self.end) for _ in range(random.choice((0, 1, 4)))]
+        first = min([self.end, *[it[0] for it in self.add], *[it.outcome.step for it in ran if it.index in self.skip]])
+        start = random.choice([None, *[it for it in self.own_checkpoints() if it.step < first][-2:]])
+        end = random.choice(({"until_step": self.end}, {"until_time": self.end / 10 - random.choice((0, 0.05))}))
+        branch(world, sorted(self.skip), additions=checked(self.user, self.add), **end)
+        self.user = resume(world, start, random.randint(3, 5))
+        for _ in range(random.choice((0, 1, 2))):
+            reach(world, random.randint(min(world.job.step, self.end), self.end))
+            world.job.kill()
+            for name in random.choice([[], gateways(world)]):
+                world.kill(name)
+                world.start(name)
+            world.run(2)
+            self.user = resume(
+                world, random.choice([world.job.resume, *world.job.checkpoints[-1:]]), random.randint(3, 5)
+            )
+            self.has_crashed = True
+        stands(world)
+
+    def own_checkpoints(self):
+        return self.world.job.checkpoints
+
+    def check(self):
+        world, end, now = self.world, self.end, history(self.user)
+        assert world.job.step == end
+        ran = [it for it in now if it.outcome and it.outcome.status == "applied"]
+        acted = [it for it in ran if "alarm" in it.command.args]
+        inherited = [
+            it for it in self.before if it.outcome and it.outcome.status == "applied" and it.outcome.step <= end
+        ]
+        inherited = [it for it in inherited if it.index not in self.skip and it.command.name != "proceed"]
+        by_people = [it for it in inherited if "alarm" not in it.command.args]
+        added = [it for it in ran if it.command.at_step is not None][
+            len([it for it in by_people if it.command.at_step]) :
+        ]
+        assert [it.outcome.step for it in added] == [step for step, _ in self.add]
+        assert [(it.index, it.outcome.step) for it in ran if it not in acted and it not in added] == [
+            (it.index, it.outcome.step) for it in by_people
+        ]
+        sets = [(it.outcome.step, 1, it.index, inflow) for it in by_people for inflow in inflows_of(it)]
+        sets += [
+            (step, 1, it.index, args["inflow"])
+            for it, (step, (*_, args)) in zip(added, self.add, strict=True)
+            if "inflow" in args
+        ]
+        sets += [(it.outcome.step, 0 if it.command.args.get("ahead") else 1, it.index, 0.0) for it in acted]
+        exact = depths([(step, inflow) for step, *_, inflow in sorted(sets)], end)
+        assert water(world.job) == exact[end] == self.user.call(lambda run: run["pond"].query("depth")).value
+        for record in [it for it in ran if it.command.name == "record" and it.outcome.step < end]:
+            series = read(self.user, record.command.args["name"])
+            assert series.steps.tolist() == list(range(record.outcome.step, end)) and not series.gaps
+            assert series.values.tolist() == exact[record.outcome.step : end]
+        is_changed = any([it[1][1] != "record" for it in self.add]) or self.skip
+        if not is_changed:
+            assert [(it.index, it.outcome.step) for it in acted] == [
+                (it.index, it.outcome.step) for it in inherited if it not in by_people
+            ]
+        for alarm in [it for it in ran if it.command.name == "alarm"]:
+            due = next((it for it in range(alarm.outcome.step, end) if exact[it] > alarm.command.args["above"]), None)
+            seen = [it.command.args["step"] for it in acted if it.command.args["order"] == alarm.index]
+            assert seen == [due] or (not seen and (due is None or due + PROMPT_STEPS > end or self.has_crashed))
+
+    def go_on(self):
+        """A command applies at the end itself, and the branch then goes on as any run does, through a crash too."""
+        assert pour(self.user, inflow=0).step == self.end
+        do(self.user, "proceed")
+        self.world.run(1)
+        self.live()
+        last, depth = self.world.job.step, water(self.world.job)
+        self.world.job.kill()
+        self.world.run(2)
+        self.user = resume(self.world, None)
+        reach(self.world, last)
+        assert water(self.world.job) == depth == water(self.world.replay(last))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PAST_SEEDS", "12"))))
+def test_a_branch_has_the_commands_and_the_numbers_that_were_asked_for(seed):
+    random = Random(seed)
+    shape = replace(POND, toy=Timed, gateways=random.choice((1, 1, 3)), reduces=random.random() < 0.8)
+    with World(shape, seed) as world:
+        world.cluster.allow_pause = True
+        study = Study(world, random)
+        study.has_crashed = False
+        study.live()
+        for _ in range(2):
+            study.branch()
+            study.check()
+            study.go_on()
+
+
+def test_no_monitor_yields_to_the_budget_before_the_end():
+    with day() as (world, user):
+        order(user, "alarm", "high", above=9999)
+        first = do(user, "record", "quay", *DEPTH).step
+        world.run(15)
+        branch(world, until_step=(end := world.job.step))
+        world.expensive["high"] = 0.2
+        user = resume(world, None)
+        stands(world)
+        assert alarms(user)[0].stopped_step is None and read(user).steps.tolist() == list(range(first, end))
