@@ -269,19 +269,34 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
     double ended_s = clock_s(clock);
     batch->cpu_s = waits ? 0 : ended_s;
     record.size = out->size - start, record.cost_s = ended_s - began_s;
+    if (waits) batch->waited_s += record.cost_s;
     memcpy(out->data + start, &record, sizeof record);
     return 0;
 }
+
+static double spent_s(const Batch *batch) { return clock_s(CLOCK_THREAD_CPUTIME_ID) + batch->waited_s; }
 
 /* Adds the questions' records to `batch->out`. */
 int batch_answer(Batch *batch, const char *data, size_t size) {
     for (size_t at = 0; at < size;) {
         QuestionHead head;
         if (read_head(data + at, size - at, &head)) return -1;
+        if (batch->in_rank && batch->asked >= 2 * batch->lap.asked)
+            batch->last_lap = batch->lap, batch->lap = (struct Lap){batch->asked, spent_s(batch)};
+        batch->asked++;
         if ((at && breathe(&batch->breath)) || answer_one(batch, &head, data + at + sizeof head)) return -1;
         at += head.size;
     }
     return 0;
+}
+
+/* The part of a rank's time that grows with the number of questions. The first ones fetch arrays and warm the caches for
+ * all, so it goes by at least the last half. Of a lone question, half is taken to be that. */
+double batch_marginal_s(const Batch *batch) {
+    if (!batch->asked) return 0;
+    struct Lap from = batch->last_lap.asked ? batch->last_lap : batch->lap;
+    double each_s = (spent_s(batch) - from.at_s) / (batch->asked - from.asked);
+    return from.asked ? each_s * batch->asked : each_s / 2;
 }
 
 void batch_close(Batch *batch) {

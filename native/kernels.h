@@ -379,9 +379,17 @@ typedef struct {
     Output out;
     bool in_rank;
     double cpu_s; /* a rank's clock after its last answer, or 0 if it has done other work since */
+    /* A rank's: how many questions it has read, and what it has waited for them. A lap begins as that number doubles. */
+    size_t asked;
+    double waited_s;
+    struct Lap {
+        size_t asked;
+        double at_s;
+    } lap, last_lap;
 } Batch;
 
 int batch_answer(Batch *batch, const char *questions, size_t size);
+double batch_marginal_s(const Batch *batch);
 void batch_close(Batch *batch);
 
 /* ---- lane.c, fast_path.c ---- */

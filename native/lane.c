@@ -152,7 +152,8 @@ PyObject *py_answer_staged(PyObject *module, PyObject *args) {
             PyArg_ParseTuple(item, "LLL|y#", &label.gateway, &label.asked.first, &label.asked.last, &given, &size);
         status = parsed ? answer_gateway(&batch, &rings, outbox, &memory, label, (Span){given, size}) : -1;
     }
+    double marginal_s = batch_marginal_s(&batch);
     batch_close(&batch);
     PyBuffer_Release(&rings), PyBuffer_Release(&memory);
-    return status ? NULL : Py_NewRef(Py_None);
+    return status ? NULL : PyFloat_FromDouble(marginal_s);
 }

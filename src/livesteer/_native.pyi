@@ -73,7 +73,7 @@ def answer_staged(
     partial_bytes_max: int,
     bytes_max: int,
     /,
-) -> None:
+) -> float:
     """As `answer`, from a board's rings into an outbox's memory. It calls `outbox.grow` if that is too small."""
 
 def audit(

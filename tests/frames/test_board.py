@@ -240,3 +240,22 @@ def test_the_ranks_state_is_never_read_half_written(sides):
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
     assert seen and all(it == state(it.step) for it in seen)
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 3, 8, 21])
+def test_what_only_the_first_question_costs_is_not_marginal(tmp_path, count):
+    """By the thread's CPU clock, the first takes 200 ms and each other one 5 ms."""
+    board, outbox = Board(tmp_path, 1, 1), Outbox(tmp_path, 1, 0, create=True)
+    board.stage(0, 1, b"".join([QUESTION.pack(QUESTION.size, it, 0, IN_PYTHON) for it in range(count)]))
+    costs_s = iter([0.2] + [0.005] * count)
+
+    def view(*_):
+        until = time.thread_time() + next(costs_s)
+        while time.thread_time() < until:
+            pass
+        return VALUE, 0, b""
+
+    asked, mark = [(0, 1, 1)], (1, 0.0, 0, 1)
+    marginal_s = answer_staged(board.staging, outbox, outbox.memory, asked, mark, str, view, None, 1 << 30, 1 << 30)
+    least_s = 0.1 if count == 1 else 0.005 * count
+    assert 0.99 * least_s <= marginal_s < least_s + 0.07

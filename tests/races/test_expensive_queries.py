@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 from unittest.mock import patch
 
 import numpy as np
@@ -50,6 +51,7 @@ def expensive(boot):
                     world.scheduler.running.cpu_s += cost_s * len(numbers)
                     world.scheduler.running.sleep(cost_s * len(numbers))
                 batch.answer_staged(board, outbox, [batches], *args)
+            return math.inf  # All of that is marginal.
 
         def priced(answers):
             found = split(answers)

@@ -320,19 +320,22 @@ class CoreWorld(World):
         costs, known = self.costs, self._answer_costs_s
         in_ranks, in_agents, split = lane.answer_staged, Answerer.read, batch.split
 
-        def work_on(questions: Any, each_s: float) -> None:
+        def work_on(questions: Any, each_s: float) -> float:
             numbers = batch.numbers(questions)
             known.update(dict.fromkeys(numbers, each_s))
-            self._running().compute(self.slowness * each_s * len(numbers))
+            self._running().compute(spent_s := self.slowness * each_s * len(numbers))
+            return spent_s
 
-        def answer(board: Any, outbox: Any, asked: list[Any], mark: Any, *args: Any) -> None:
+        def answer(board: Any, outbox: Any, asked: list[Any], mark: Any, *args: Any) -> float:
             hot = self.cluster.nodes[int(_drawn(mark[0]) * 127.5) % self.shape.nodes]
             each_s = costs.query_s * (not costs.hot_spot or self._running().host == hot)
             stall_s, self.stall_s = self.stall_s, 0.0
             self._running().compute(stall_s)
+            marginal_s = 0.0
             for batches in asked:
-                work_on(batches[3] if batches[3:] else board.questions(*batches)[2], each_s)
+                marginal_s += work_on(batches[3] if batches[3:] else board.questions(*batches)[2], each_s)
                 in_ranks(board, outbox, [batches], mark, *args)
+            return marginal_s
 
         def read(asked: Any, *args: Any) -> Any:
             if asked.ask:  # A view gets its arrays before it computes, and stops there if their frame has gone.

@@ -29,7 +29,7 @@ _STEADY, _STEADY_CREDIT = 1.6, 2.0
 # Meanwhile it is between these parts of the rate that fits.
 _USUAL_DEBT, _REPAYING_S = 0.3, 2.5
 _IF_STEADY, _IN_FLOOD, _OTHERWISE = (0.97, 1.25), (0.5, 1.0), (0.85, 1.25)
-_WORTH_SHARING = 0.05  # A smaller fixed part of their share is not worth a wait.
+_WORTH_A_SECOND = 0.5  # For each second that sharing adds to a wait, the fixed part must be so much of their share.
 # So many steps share a boundary only if they take less than so long together, and more only within the last.
 # Each doubling saves half as much as the one before, and doubles the burst of replies, whose last may come stale.
 _APART_S_MAX, _BRIEF_S = {2: 2.0, 4: 0.8}, 0.25
@@ -99,7 +99,7 @@ class QueryPace:
         is_held = (reading.signals.short or owed_s > 4 * band_s) and owed_before_s > band_s
         if reading.signals.hogged:
             steps = 1
-        elif (has_risen or is_held) and self._fixed > _WORTH_SHARING * aim:
+        elif (has_risen or is_held) and self._fixed > min(_WORTH_A_SECOND * steps * step_s, 1 / 4) * aim:
             steps *= 1 + (2 * steps * step_s < _APART_S_MAX.get(2 * steps, _BRIEF_S))
         elif (owed_s < band_s and self._marginal + 2 * self._fixed < aim) or steps * step_s > _APART_S_MAX[2]:
             steps = max(steps // 2, 1)

@@ -82,7 +82,7 @@ class Sensor(Sums):
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 19 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 20 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
@@ -143,7 +143,7 @@ class Sensor(Sums):
         self.frame_s = 0.0
         self.copy_s = 0.0
         self.fetch_s = self._fetched_s = 0.0
-        self.asked_s = 0.0  # of its answers' time in this period has gone to the questions themselves
+        self.asked_s = 0.0  # of its answers' time in this period grows with the number of questions
         self.steps = 0
         self._cast_steps = 0  # `steps` when this rank last voted on a period, which may be a ballot's span before 0
         self._step_s = self._step_slack_s = 0.0  # this rank's means, in the last period
@@ -258,7 +258,14 @@ class Sensor(Sums):
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s, commanded_s]
         most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, self._commanded_s]
-        most += [self._slack_s, marginal * spent_s[ANSWERS], *astuple(self._met), *spent_s, *signals]
+        most += [
+            self._slack_s,
+            marginal * spent_s[ANSWERS],
+            (1 - marginal) * spent_s[ANSWERS],
+            *astuple(self._met),
+            *spent_s,
+            *signals,
+        ]
         self._met = _Meetings()
         if self.steps:
             self._step_s = (self._period_s - self._drift_s) / self.steps
@@ -275,7 +282,9 @@ class Sensor(Sums):
         by_drift_s, with_timing_s, with_monitors_s, lost_s, usable_s, drift, ballot_s, commanded_s = votes[:8]
         self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
-        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, marginal_s, *most = [-it for it in votes[8:]]
+        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, marginal_s, fixed_s, *most = [
+            -it for it in votes[8:]
+        ]
         met, most = _Meetings(*most[:4]), most[4:]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         added_s = self._delay_s if in_step and not skipping else self.most_s
@@ -307,7 +316,7 @@ class Sensor(Sums):
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
         reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
         if kinds_s[ANSWERS] and not kinds_s[FRAMES]:  # Agents' work on the ranks' answers is taken to divide alike.
-            reading = reading._replace(marginal=marginal_s / kinds_s[ANSWERS])
+            reading = reading._replace(marginal=marginal_s / (marginal_s + fixed_s))
         if not in_step:
             reading = reading._replace(in_step=False, drift_lost=self._drift_lost)
         self._cast_steps -= self.steps

@@ -117,13 +117,14 @@ def answer(
 
 def answer_staged(
     board: Any, outbox: Any, asked: list[Any], mark: tuple[int, float, int, int], pieces_of: PiecesOf
-) -> None:
+) -> float:
     """As `answer`, for a rank at a boundary. For each gateway's first and last batch, it leaves a label in the outbox.
 
     A fourth item of `asked` gives the questions, in place of the board.
     `mark` is the labels' step, time, index and ordinal. `pieces_of` is called once for each key in all the batches.
+    Returns the part of its time that grows with the number of questions.
     """
-    _native.answer_staged(
+    return _native.answer_staged(
         board.staging,
         outbox,
         outbox.memory,

@@ -40,15 +40,16 @@ class Lane:
         batches: list[tuple[int, int, int]],
         mark: tuple[int, float, int, int],
         with_persistent: bool = True,
-    ) -> None:
-        """`mark` is the step, time, index and ordinal."""
+    ) -> float:
+        """`mark` is the step, time, index and ordinal. Returns the questions' marginal cost in seconds."""
         self._mark = mark
         asked = batches + node.persistent.batches(mark[3]) if node.persistent and with_persistent else batches
         if self._bindings.any_remote:
             foresee(node.board, asked, self._objects.live_meshes)
-        answer_staged(node.board, node.outbox, asked, mark, self._pieces_of)
+        marginal_s = answer_staged(node.board, node.outbox, asked, mark, self._pieces_of)
         if self._holding:
             self._let_go()
+        return marginal_s
 
     def serve(self, node: Node | None, mark: tuple[int, float, int, int], may_look: bool) -> bool:
         self._mark = mark

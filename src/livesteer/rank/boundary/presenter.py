@@ -284,11 +284,9 @@ class Presenter:
         self._publisher.fetching_s = clock.now_s() - began_s
         if node := self.node:
             self.words[ANSWERING] = AT_QUERIES
-            began_s = clock.cpu_s()
-            self._lane.answer(
+            self.sensor.asked_s += self._lane.answer(
                 node, batches, (int(step), time, self._ledger.applied, self.ordinal), not self.words[PAUSED]
             )
-            self.sensor.asked_s += max(clock.cpu_s() - began_s - self._publisher.fetching_s, 0.0)
             self.words[ANSWERING] = 0
 
     def _vote_on_persistent(self) -> None:
