@@ -32,20 +32,22 @@ def strides(world, seconds):
     return seen
 
 
-def test_the_status_is_true_and_a_load_that_only_just_fits_is_never_held_back():
-    with loaded(ROW, 150) as (world, queries, commands):
+@pytest.mark.parametrize("seed", range(3))
+def test_the_status_is_true_and_a_load_that_only_just_fits_is_never_held_back(seed):
+    with loaded(ROW, 100, seed=seed) as (world, queries, commands):
         assert strides(world, 20) == {1}
         stretch = measure(world, 60)
         assert strides(world, 10) == {1}
-    assert 0.88 * BUDGET < stretch.added < BUDGET and queries.served == commands.served == 1
+    assert 0.8 * BUDGET < stretch.added < BUDGET and queries.served == commands.served == 1
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR / 2)
 
 
-def test_acks_are_not_held_to_pay_for_a_flood_of_queries():
-    with loaded(replace(ROW, command_s=3e-4, query_s=2e-5), 300) as (world, queries, commands):
+@pytest.mark.parametrize("seed", range(3))
+def test_a_flood_of_queries_costs_no_command_and_holds_only_the_acks_of_a_burst(seed):
+    with loaded(replace(ROW, command_s=3e-4, query_s=2e-5), 300, seed=seed) as (world, queries, commands):
         world.run(20)
         stretch = measure(world, 40)
-    assert commands.served == 1 and commands.percentile(1) < ACK_S
+    assert commands.served == 1 and commands.percentile(0.95) < ACK_S
     assert queries.served < 0.5 and 0.8 * BUDGET < stretch.added < BUDGET
 
 

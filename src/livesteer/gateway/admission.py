@@ -30,6 +30,7 @@ _SLOW_S = 0.05  # A query that takes longer gets a thread of an agent's.
 _SPARE = 8.0  # An agent with a core to itself takes only caches from the ranks, so it may do so many times more.
 _IMPORT_S = 0.1  # The first call of a simulation's own view may take this long for that alone.
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
+_WAY_S = 0.2  # An expensive query needs about so long beyond its own work, for its way there and back.
 _EARN_EVERY_S = 0.01
 _SHORT_S = 0.5
 _RETRY_S_MIN = 0.1
@@ -266,7 +267,7 @@ class Admission:
         def is_late(flight: Flight) -> bool:
             """Those that can't be back in time would be paid for in vain, or keep out those that can."""
             job = flight.bill.job
-            return flight.deadline < now + (job.cost_s if job.tier is EXPENSIVE else trip_s * flight.held_up)
+            return flight.deadline < now + (job.cost_s + _WAY_S if job.tier is EXPENSIVE else trip_s * flight.held_up)
 
         run_state = self._run_state
         if any([it.is_blocked(now) for it in self._windows]):
