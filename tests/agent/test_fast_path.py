@@ -196,3 +196,11 @@ async def test_each_message_is_either_staged_or_delivered_however_the_bytes_are_
     assert delivered.count(tree.Beat()) == 20 and len(delivered) < 100
     assert all(it in delivered for it in sent if it.short)
     assert post.link.received_messages == 120
+
+
+def test_the_agent_may_move_after_each_large_copy_of_answers(tmp_path):
+    node, moves = Node(tmp_path / "node"), []
+    for size, expected in ((1000, 0), (500_000, GATEWAYS)):
+        node.answer([size])
+        assert len(node.ranks.take_answers(after_large=lambda: moves.append(1))) == GATEWAYS
+        assert len(moves) == expected

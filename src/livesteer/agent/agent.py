@@ -247,7 +247,8 @@ class Agent:
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
         self.answerer.pin_ahead()
-        answers += [] if is_usual else ranks.take_answers(is_rung)
+        if not is_usual:  # A charge may move the agent, so that no one core pays for all of the copies.
+            answers += ranks.take_answers(is_rung, after_large=self.meter.charge)
         for message in answers:
             if message.serial == tree.TURN:
                 self._backlog.keep(message, frames.readers[0].ints[control.SIZE])

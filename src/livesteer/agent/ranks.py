@@ -5,12 +5,13 @@ from __future__ import annotations
 import contextlib
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from functools import lru_cache
 from itertools import product, takewhile
 from pathlib import Path
 from time import monotonic
 
-from livesteer.agent.portions import in_portions
+from livesteer.agent.portions import WHOLE_BYTES_MAX, in_portions
 from livesteer.frames import board, outbox
 from livesteer.frames.board import Board, LastBoundary
 from livesteer.frames.outbox import Outbox
@@ -136,11 +137,14 @@ class NodeRanks:
                 self._catalogue = self._before = with_former(newest(list(map(_decode_catalogue, files))), self._before)
         return self._catalogue
 
-    def take_answers(self, is_patient: bool = False, only_turns: bool = False) -> list[tree.Answers]:
+    def take_answers(
+        self, is_patient: bool = False, only_turns: bool = False, after_large: Callable[[], object] = int
+    ) -> list[tree.Answers]:
         """What the ranks have left, put together where it is from one boundary and for the same batches.
 
         If it `is_patient`, it leaves the answers of ranks that are a little ahead, to go with the others'.
-        With `only_turns` it takes just the monitors' answers that come before any others.
+        With `only_turns` it takes just the monitors' answers that come before any others. `after_large` is called
+        after each large copy.
         """
         last_step = self._slowest_step() if is_patient else math.inf
         groups: dict[outbox.Label, list[tuple[int, memoryview]]] = defaultdict(list)
@@ -167,6 +171,8 @@ class NodeRanks:
             mark = tree.Mark(tree.BOUNDARY, step, time, index, ordinal)
             members = _packed(ranks)
             records = [memoryview(batches.join(batches.fit(buffers)))]
+            if len(records[0]) > WHOLE_BYTES_MAX:
+                after_large()
             serial = tree.TURN if gateway == tree.EVERY_GATEWAY else tree.PERSISTENT if asked[0] < 0 else tree.BOUNDARY
             messages.append(
                 tree.Answers(gateway, self.attempt, serial, asked, answered, members, records, mark, allowance)
