@@ -100,6 +100,23 @@ def test_a_stopped_folder_and_its_backup_answer_as_the_run_did(start_cluster, tm
         shutil.rmtree(home)
     with pytest.raises(BadRequest, match="are not in"), livesteer.open(tmp_path / "copy") as ended:
         ended.series("gauges")
+    for past in cluster.folder.glob("runs/*/gateway*/past"):
+        shutil.rmtree(past)
+    with livesteer.open(cluster.folder) as ended:
+        assert ended.history() == history
+        with pytest.raises(BadRequest, match="are not in"):
+            ended["water"].kept("oldest")
+
+
+def test_a_run_that_never_had_a_monitor_has_its_history(start_cluster):
+    cluster = start_cluster(**ROOMY)
+    with cluster.connect(timeout=TIMEOUT_S) as run:
+        index = run["water"].add("inflow", 1.0, region="town").wait().index
+    cluster.close()
+    with livesteer.open(cluster.folder) as ended:
+        assert [it.index for it in ended.history(region=(8000, 3000, 9000, 4000))] == [index]
+        with pytest.raises(BadRequest, match="no record named"):
+            ended.series("gauges")
 
 
 @pytest.mark.parametrize("gateways", [1, 3])

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Callable
-from contextlib import AbstractContextManager, ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -65,7 +65,7 @@ class Reader:
         self._recorder = Recorder(log, run_state := self._run_state, children, True)
         tallies = Tallies(children, 0, lambda *_: None)
         self._queries = Queries(cluster, run_state, tallies, Counter())
-        copies = _Stored(cluster, source.reading_past)
+        copies = _Stored(cluster, source.reading_past if log.with_monitors or log.last_lost else nullcontext)
         self._past = Past(cluster, 0, log, Path(), children, self._recorder, log.refresh, copies)
         self._tracks = Tracks(0, run_state, self._queries, tallies, store := TrackStore(0, self._past))
         self._kept = KeptMaps(run_state, self._past, self._tracks, store)
@@ -108,11 +108,9 @@ class Reader:
 
     async def _objects(self) -> dict[str, ObjectSpec]:
         """The log can be read even if the past can't. A track knows enough of its mesh for its own map."""
-        try:
+        with suppress(SteeringError):
             await self._past.run_position.load()
-        except SteeringError:
-            self._past.run_position.objects = []
-        book = await self._past.read_book()
-        tracks = [it.args for it in book.commands.values() if it.name == TRACK]
+        await self._past.book.follow_log()
+        tracks = [it.args for it in self._past.book.commands.values() if it.name == TRACK]
         known = {it["object"]: ObjectSpec(it["object"], "mesh", **it["space"]) for it in tracks}
         return known | {it.name: it for it in self._past.run_position.objects}

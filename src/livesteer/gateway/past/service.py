@@ -62,11 +62,11 @@ class Past:
         self.copies = copies or Copies(cluster, index, folder, is_from_start=not log.with_orders)
         self.run_position = RunPosition(log, self._run_state, self.copies)
         self.coverage = Coverage(log, self._run_state, self.run_position)
-        self._book = Book(log, self.run_position, self.coverage)
+        self.book = Book(log, self.run_position, self.coverage)
         self.put, self.get = self.copies.put, self.copies.get
-        self._finisher = Finisher(self._book, self._run_state, lambda *seen: self._alarms.notice(*seen))
+        self._finisher = Finisher(self.book, self._run_state, lambda *seen: self._alarms.notice(*seen))
         self.collector = Collector(index, children, self._run_state, self.copies, self._finisher.finish)
-        finisher = Finisher(self._book, self._run_state, lambda *seen: self._alarms.notice(*seen))
+        finisher = Finisher(self.book, self._run_state, lambda *seen: self._alarms.notice(*seen))
         self.leftovers = Collector(
             index, children, self._run_state, self.copies, finisher.finish
         )  # of earlier attempts
@@ -74,7 +74,7 @@ class Past:
         self._taken: dict[int, int] = {}  # By earlier attempt, the nodes have nothing more to give before this turn.
         self._clock = asyncio.get_running_loop().time
         self._cut_off_at = self._clock()  # Some ranks were last out of reach at this time.
-        self._alarms: Alarms = Alarms(log, self._book, self.copies, self._settled, recorder, self.run_position)
+        self._alarms: Alarms = Alarms(log, self.book, self.copies, self._settled, recorder, self.run_position)
         self.copies.is_urgent = lambda: bool(self._alarms.armed())
         self._collected = 0, 0  # The last turns have been taken from this attempt, while these ranks were heard.
         self._reading = asyncio.Semaphore(4)  # Each may load megabytes before its front can count them.
@@ -136,7 +136,7 @@ class Past:
             if why := self.copies.failure or general or own:
                 alarms.setdefault(why, []).append(repr(alarm.command.args["name"]))
         records: dict[str, list[str]] = {}
-        for record in self._book.in_force(RECORD) if self._finisher.lacks else ():
+        for record in self.book.in_force(RECORD) if self._finisher.lacks else ():
             if record.index not in stopped and (why := self._finisher.lacks.get(record.index, "")):
                 records.setdefault(why, []).append(repr(record.command.args["name"]))
         return [
@@ -150,11 +150,11 @@ class Past:
         await self._catch_up()
         reach = self.run_position.reach(self.collector.is_heard, self._finisher.answered)
         await self.collector.drain(min(_DRAIN_S, request.timeout_s / 2))
-        await self._book.follow_log()
+        await self.book.follow_log()
         if isinstance(request, api.ListAlarms):
             log = self._log
             has_ended = log.sealed or (reach.has_ended and reach.attempt > log.last_old_attempt * bool(log.branch))
-            listed = [(it, self._subject(reach, it)) for it in self._book.in_force(ALARM, request.seen.index)]
+            listed = [(it, self._subject(reach, it)) for it in self.book.in_force(ALARM, request.seen.index)]
             alarms = await self._alarms.describe(listed, has_ended)
             step = min(max([it.step for it in alarms if it.step is not None], default=-1), self._run_state.reached)
             return api.AlarmList(request.id, alarms, api.Seen(self._run_state.attempt, step))
@@ -180,8 +180,8 @@ class Past:
     async def read_book(self) -> Book:
         """With all that the log has now."""
         await self._catch_up()
-        await self._book.follow_log()
-        return self._book
+        await self.book.follow_log()
+        return self.book
 
     async def reach(self) -> Reach:
         """The newest step that the monitors may have been given."""
@@ -197,14 +197,14 @@ class Past:
         """By the ranks' list or, with no ranks, by what this gateway has read of the log."""
         if self._run_state.published:
             return self.run_position.monitors.live.get(name) or self.run_position.monitors.ended.get(name)
-        await self._book.follow_log()
-        live, ended = self._book.listed(0)
+        await self.book.follow_log()
+        live, ended = self.book.listed(0)
         return next((it for it in (*live, *ended[::-1]) if it.name == name), None)
 
     @property
     def _has_records(self) -> bool:
         """The book may be half a second behind the log, and a restored log may lack some."""
-        return bool(self._log.with_orders) or any(map(self._book.kept_views, self._book.by_name))
+        return bool(self._log.with_orders) or any(map(self.book.kept_views, self.book.by_name))
 
     @property
     def _knows_as_much_as_ranks(self) -> bool:
@@ -227,8 +227,8 @@ class Past:
             await self.run_position.load()
 
     def _find(self, request: api.ReadSeries | api.ReadRecorded) -> tuple[Placed, list[int]]:
-        if not (named := self._book.kept_views(request.name)):
-            names = list(filter(self._book.kept_views, self._book.by_name))
+        if not (named := self.book.kept_views(request.name)):
+            names = list(filter(self.book.kept_views, self.book.by_name))
             raise BadRequest(f"there is no record named {brief(request.name)}; {offer('records', names)}")
         if isinstance(request, api.ReadSeries):
             return self.choose(named, request.order, request.until_step, None)
@@ -243,7 +243,7 @@ class Past:
         if order is not None and order not in indices:
             raise BadRequest(f"the {noun}s named {name!r} are the monitors {indices[-8:]}, not {order}")
         begun = [it for it in named if (step is None or it.step <= step) and (time is None or not it.time > time)]
-        if not order and len(begun) > 1 and not self._book.counts(begun[-1].index, begun[-1].step):
+        if not order and len(begun) > 1 and not self.book.counts(begun[-1].index, begun[-1].step):
             raise Unavailable(
                 f"the resumed run has yet to reach step {begun[-1].step}, where the newest {noun} named "
                 f"{name!r} begins; wait for that, or give one of the monitors {indices[-8:]} as order"
