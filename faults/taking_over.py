@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from pathlib import Path
 
@@ -41,6 +42,7 @@ def take_over(local: LocalCluster, skip: Sequence[int] = ()) -> None:
     """In place. A lone gateway is killed for that, and started again."""
     if is_lone := not local.cluster.log.endpoints:
         local.hold("gateway0")
-    asyncio.run(take_over_in_place(local.folder, local.cluster, skip))
+    with ThreadPoolExecutor(1) as thread:  # The caller may be inside an event loop.
+        thread.submit(asyncio.run, take_over_in_place(local.folder, local.cluster, skip)).result()
     if is_lone:
         local.release("gateway0")

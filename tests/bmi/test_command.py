@@ -11,6 +11,7 @@ import pytest
 
 import livesteer
 from livesteer import BadRequest
+from livesteer.log import read_script
 from tests.support import ROOT, wait_until
 
 ZOO = "tests.bmi.models:Zoo"
@@ -281,3 +282,14 @@ def test_a_branch_loads_the_saved_model_and_equals_its_parent(tmp_path):
     with what_if.start([sys.executable, "-m", "livesteer.bmi", *model], timeout=60) as other:
         again = other["grid0"].window(depth, shape=(40, 60))
     assert (again.step, again.time) == (seen.step, seen.time) and np.array_equal(again.value, seen.value)
+
+
+def test_a_branch_goes_past_the_stop_that_ended_its_parent(tmp_path):
+    with steered(tmp_path, ZOO, "zoo"):
+        pass
+    end = read_script(next(tmp_path.glob("run/runs/*/gateway0/log-*.sqlite"))).steps[-1] + 20
+    subprocess.run(["livesteer", "branch", "on", "--until-step", str(end)], cwd=tmp_path, check=True)
+    with livesteer.WhatIf(tmp_path / "on").start(
+        [sys.executable, "-m", "livesteer.bmi", ZOO, tmp_path / "zoo"]
+    ) as other:
+        assert (other.status().step, other.history()[-1].outcome.status) == (end, "skipped")

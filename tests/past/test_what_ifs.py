@@ -308,20 +308,16 @@ def test_a_restored_log_takes_an_action_that_ran_ahead_from_the_checkpoint(backu
         [fired], depth, saved = alarms(user), water(world.job), world.job.checkpoints[-1]
         acted = outcome(user, fired.index)
         restore(world, positions[backup_is_after])
-        if backup_is_after != "the branch":  # That log is the parent's.
-            refused = world.launch(saved)
-            world.until(lambda: refused.refusal, "the resume is not refused")
-            assert "contradicts" in refused.refusal
-            return
         for _ in range(2):
             user = resume(world, saved)
             reach(world, later.step + 10)
             assert alarms(user) == [fired] and (last := pour(user, gate=7)).index > fired.index
             history = {it.index: it.outcome for it in user.call(lambda run: run.history()) if not it.outcome.action}
             assert (history[fired.index].status, history[fired.index].step) == ("applied", acted.step)
-            assert history[later.index].status == "applied"
+            assert history[later.index].status == ("applied" if backup_is_after == "the branch" else "skipped")
             assert water(world.job) == depth
             world.job.kill()
             world.run(1.5)
         assert water(world.replay(last.step + 5, saved)) == depth
-        assert water(world.replay(last.step + 5)) == depth
+        if backup_is_after in ("the branch", "the shutting"):  # Before those, the log has lost what had applied.
+            assert water(world.replay(last.step + 5)) == depth

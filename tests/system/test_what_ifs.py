@@ -13,6 +13,7 @@ import livesteer
 from livesteer.front import tokens
 from livesteer.launch import LaunchError, LocalCluster
 from livesteer.model.cluster import load_cluster
+from livesteer.wire import secure
 from tests.support import wait_until
 from tests.support.jobs import Job, connect, patiently
 from tests.system.support import PATIENT, PROBLEM, TIMEOUT_S, wait_for_step
@@ -185,3 +186,27 @@ def test_a_resume_names_the_cure_for_the_arguments_that_it_no_longer_takes(site,
     site.init()
     with pytest.raises(livesteer.UsageError, match="livesteer branch NEW_DIR --take-over"):
         livesteer.attach(folder=site.folder, **given)
+
+
+def test_one_whose_end_is_its_solvers_last_step_is_served_there(parent, tmp_path):
+    _, run, _, _, end, state = parent
+    with run.branch(tmp_path / "last", until_step=end).start(
+        [*SALTMARSH, "--steps", str(end)], timeout=TIMEOUT_S
+    ) as other:
+        assert (other.status().state, other.series("sea").steps[-1]) == ("ended", end) and whole(other) == state
+
+
+def test_one_from_three_gateways_over_tls_has_the_large_arrays_and_every_record(start_cluster, tmp_path, monkeypatch):
+    options = [*PROBLEM, "--pace-ms", "20"]
+    cluster = start_cluster(nodes=1, ranks=1, gateways=3, saltmarsh=options, settings=PATIENT, budget=0.5)
+    monkeypatch.setattr(secure, "_dial_local", lambda keys, address: None)
+    with cluster.connect(timeout=TIMEOUT_S) as run:
+        wait_for_step(run, 20)
+        first = run.record("sea", "water", "max", {"field": "level"}).wait().step
+        saved = run.save().wait()
+        written = run["water"].write("level", np.full((400, 400), 0.25), how="add").wait()
+        what_if = run.branch(tmp_path / "remote", until_step=written.step + 2)
+        with what_if.start([*SALTMARSH, "--ranks", "1"], timeout=TIMEOUT_S) as other:
+            ours, theirs = other.series("sea"), run.series("sea", until_step=written.step + 1)
+    assert what_if.checkpoint_step == saved.step and ours.steps.tolist() == list(range(first, written.step + 2))
+    assert np.array_equal(ours.values, theirs.values)

@@ -21,7 +21,7 @@ from livesteer.launch.local import LocalCluster, importing_beside, load_saved
 from livesteer.launch.supervisor_process import tail
 from livesteer.log.branch import Wish
 from livesteer.model.cluster import Branch, load_cluster
-from livesteer.model.entries import Command
+from livesteer.model.entries import Branching, Command
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.wire import api
 
@@ -159,17 +159,22 @@ def _showing(branch: Branch, progress: Progress) -> Iterator[Callable[[api.Statu
 
 def _has_arrived(cluster: LocalCluster, run: blocking.Run, branch: Branch, show: Callable[[api.Status], None]) -> bool:
     cluster.check()
-    if not cluster.simulation_running():
-        raise LaunchError(f"the solver has ended before the branch was ready. {tail(cluster.logs / 'simulation.log')}")
+    is_running, end = (
+        cluster.simulation_running(),
+        Branching(until_step=branch.until_step, until_time=branch.until_time),
+    )
     with suppress(SteeringError):
+        if not is_running and cluster.has_attached():
+            wait_until_saved(cluster.connect)
         show(status := run.status())
-        has_end = branch.until_step is not None or branch.until_time is not None
-        if status.state == ("paused" if has_end else "running") and status.applied >= status.logged:
+        if status.state == "ended" and status.step is not None and end.has_reached_end(status.step, status.time):
+            return True  # That was the solver's own last step, which is served as any run's is.
+        if status.state == ("paused" if end.has_end else "running") and status.applied >= status.logged:
             run.alarms()  # This has them tested up to here, which may log a firing.
-            history = run.history(limit=1)
-            return not history or (
-                history[0].index <= status.applied and bool(history[0].outcome or history[0].command.at_step)
-            )
+            newest = run.history(limit=1)[:1]
+            return all([it.index <= status.applied and (it.outcome or it.command.at_step is not None) for it in newest])
+    if not is_running:
+        raise LaunchError(f"the solver has ended before the branch was ready. {tail(cluster.logs / 'simulation.log')}")
     return False
 
 

@@ -154,7 +154,7 @@ def begin(draft: Draft, past: Past, wish: Wish, run_id: str, parent: str, attemp
     changed = leave_out(draft, past, {it for it in wish.skip if it <= last}, min(changes, default=math.inf))
     draft.skip(idle | others, ())
     for index, it in state.actions.items():  # Those that may now run otherwise, or not at all, are waiting again.
-        is_open = it.step is not None and (it.step >= changed or wish.is_beyond(it.step, it.time))
+        is_open = it.step is not None and (it.step + 1 > changed or wish.is_beyond(it.step, it.time))
         if is_open and index not in draft.actions and past.commands[index - 1].kinds >= {SCHEDULE}:
             draft.actions[index] = Outcome(index, None, "scheduled", action=True)
     draft.log_own(f"branch:{state.position}", [codec.encode(it) for it in wish.additions])
@@ -177,7 +177,7 @@ def begin(draft: Draft, past: Past, wish: Wish, run_id: str, parent: str, attemp
         control,
         branch=run_id,
         branching=branching,
-        branched=(*control.branched, (attempt, int(ours))) if ours < math.inf else control.branched,
+        branched=(*control.branched, (attempt, math.ceil(ours))) if ours < math.inf else control.branched,
         added=(*control.added, *range(last + 1, draft.head + 1)),
         idle=control.idle | idle | others | unadded,
         retested=control.retested | others.intersection(state.with_orders),
@@ -239,7 +239,7 @@ def _clipped(control: records.Control, last: int) -> records.Control:
 
 
 def _first_changed(past: Past, indices: Iterable[int]) -> float:
-    """The first step that these commands had changed."""
+    """The first step that these commands had changed. A closing counts half a step later, as it follows `publish`."""
     first = math.inf
     for index in indices:
         command = past.commands[index - 1]
@@ -250,7 +250,7 @@ def _first_changed(past: Past, indices: Iterable[int]) -> float:
         if index in past.state.scheduled or (not command.key and does_nothing):
             continue
         if (ran := past.state.actions.get(index) or past.as_run(index)) and ran.status in RAN:
-            first = min(first, ran.step or 0)
+            first = min(first, (ran.step or 0) + ran.closing / 2)
     return first
 
 

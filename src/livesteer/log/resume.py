@@ -85,7 +85,8 @@ def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
     state, control = draft.state, draft.control
     _check_parents(control, progress)
     attempt = max(control.attempt, progress.attempt)
-    is_of_this_run = not progress.lineage or progress.lineage.branch == control.branch
+    # A branch that has taken over has its parent's id, and so is the same run.
+    is_of_this_run = not progress.lineage or (progress.lineage.branch or past.run_id) == (control.branch or past.run_id)
     skipped = control.skipped.union(progress.skipped if is_of_this_run else ())
     draft.control = replace(control, attempt=attempt, skipped=skipped)
     listed = {it.index for it in progress.known_outcomes() if it.action}
@@ -94,7 +95,7 @@ def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
             draft.actions[index] = Outcome(index, None, "skipped" if index in progress.skipped else "lost", action=True)
     if progress.index > state.head:
         if theirs := progress.lineage:
-            _check_lineage(control.lineage, theirs, state.head)
+            _check_lineage(control.lineage, theirs, state.head, is_of_this_run)
             draft.control = replace(draft.control, of_gap=theirs.then(progress.index, control.epochs[-1]))
         names = (*control.lost_names, *progress.names[state.head - progress.index :])[-BACKLOG_MAX:]
         draft.control = replace(draft.control, gap=(state.head + 1, progress.index), lost_names=names)
@@ -129,9 +130,9 @@ def _lost_firings(draft: Draft, progress: Progress) -> list[bytes]:
     return bodies
 
 
-def _check_lineage(ours: Lineage, theirs: Lineage, head: int) -> None:
+def _check_lineage(ours: Lineage, theirs: Lineage, head: int, is_of_this_run: bool) -> None:
     """Refuses a checkpoint that is ahead of the log, unless its commands begin with the log's own."""
-    if theirs.branch != ours.branch:
+    if not is_of_this_run:
         raise _contradiction("it is from another branch of the run, and holds commands that this one lacks")
     if theirs.epoch_of(head) != ours.epoch_of(head):
         raise _contradiction(f"it is from another restore of the run, whose command {head} is not this log's")
@@ -310,7 +311,7 @@ def _compare_outcomes(
     news += [Outcome(index, None, "scheduled", action=True) for index in progress.schedules]
     for logged in past.outcomes:
         mine = own.pop(logged.index, None)
-        if mine is None or logged.status == "skipped":
+        if mine is None or logged.status == "skipped" or logged.index in draft.control.skipped:
             continue
         if mine.step != logged.step and not (logged.moved and not logged.revised and _is_by(logged, mine.step or 0)):
             raise _contradiction(f"it applied command {mine.index} at step {mine.step}, and the log says {logged.step}")
