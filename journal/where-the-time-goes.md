@@ -77,3 +77,7 @@ Queries alone were served whole, with a p99 of 577 ms, and added 6.0 ± 3.6%. Th
 - A query's return takes 170 ms, against the relays' 20 to 63. The slowest machine alone accounts for much of that, since its ranks leave the reduction up to 119 ms late even in a bare step.
 
 One design was weighed and left: answering while the reduction is under way. It would hide up to 23 ms here, but only because these links are slow, and ranks inside a reduction tree would pass their parts on late.
+
+## After the changes
+
+The question, written before the runs: the ranks now end most steps by a short way, and the budget holds queries back only where that saves time. Do Row and then Wide serve the whole load within 5%? At steps of a second, does Row answer during the step by default?
