@@ -97,7 +97,7 @@ def test_a_chunk_that_is_edited_as_it_is_sent_arrives_with_its_step(tmp_path):
     port._pacer = SimpleNamespace(send=send, shared=True, slice_bytes=1 << 20)
     vars(transfer).update(_round_trip_s=0.0, _table_dtype=bulk.table_dtype(hold.chunks.spec), spill=None, store=None)
     vars(transfer).update(manifest=SimpleNamespace(mark=hold.frame.mark, shared=False))
-    transfer.place = lambda *_: {"bed": arrived}
+    vars(transfer).update(place=lambda *_: {"bed": arrived}, _moved_bytes=0)
     stripe = SimpleNamespace(next=0, start=0, start_cell=0, portion=SimpleNamespace(node="node"))
     near, far = socket.socketpair()
     with near, far:
