@@ -9,14 +9,14 @@ Nothing on one machine showed this, so two rehearsals came first. `bench apart -
 
 ## The rule
 
-The ranks time the questions themselves, apart from the rest of a boundary. That splits the cost into a fixed part and a marginal part, and one account then chooses between two policies.
+The ranks time the last half of a boundary's questions, since the first ones fetch arrays and warm the caches for all. That splits the cost into a fixed part and a marginal part, and one account then chooses between two policies.
 
 | Policy | When | What it saves |
 |---|---|---|
 | Wait: twice as many steps share a boundary | The debt has passed half of the credit, and the fixed part is worth it | Half of the fixed part |
 | Stop: gateways get the rate that fits | The account is overdrawn | The marginal part, of which a fifth of the budget is never cut |
 
-Debt begins at 96% of the budget, where it began at 90%, and only a flood is held to 90%. A load that is no greater than before has twice the credit, and is not cut to repay anything.
+Debt begins at 96% of the budget, where it began at 90%, and only a flood is held to 90%. A steady load, which is little greater than before, has twice the credit, and up to eight times at long steps. It is cut by at most a twentieth to repay a debt.
 Commands come first for two thirds of what upkeep leaves, where they had one third. At most two steps share a boundary if four would take 0.8 s, since the last of such a burst's replies came stale.
 
 ## What was tried
@@ -31,7 +31,32 @@ All trials are in the simulator, on the seeds of its tests. The slow node's spel
 | Fixed and marginal parts, measured | 90 to 96%, since the means remembered the spell |
 | **The same, and a steady load has twice the credit** | 100% on all three |
 
+On Apart, a quarter of the load cost 1.6 points and all of it 3.2, so two thirds of that is marginal. Timing all of the questions' loop said 0.94. Timing its last half said 0.82, because the ranks vote the greatest of noisy figures.
+With the fixed part voted too it said 0.68.
+
 Two other ways to find the marginal cost were weighed and not built. A regression of cost on load has an error of about 0.4 in the elasticity, by our estimate from 25 periods. A cut that has to prove itself refuses queries to find out.
+
+## Spells of stolen time
+
+The first version ran on 64 machines with a mean status of 4.5, and still refused 3% and shared boundaries. By reading, a load that is near the budget from its start is never out of debt, so it never counted as steady.
+It now does after about 20 s. Its credit also grows with the square of the step, from 0.115 s to 0.46 s. At 0.3 s, boundaries are shared from a debt of 310 ms, where it was 120.
+
+| That credit grows from steps of | In the simulator |
+|---|---|
+| 0.1 s, for any load that has been let in for 20 s | A cost that had risen for good added 5.09% from its 5th to its 30th second, and a flood 5.38% |
+| 0.14 s, for a load that nearly fits | Spells of 6 s shared boundaries on one seed of three |
+| **0.115 s** | Neither |
+
+So that constant lies in a narrow range, and one test bounds it on each side. Savings in place of credit would have grown by only 3 ms a second at that load, so they were not built.
+
+## What is left
+
+- With the slow node the standard load does not fit. One run served 75%. The slow core's CPU time gave 5.9% for steering, its steps 6.3%, and the status 6.5. So the floor for the marginal cost does let a run pass the budget.
+- Refusals don't yet spare the queries that miss the slow node. A gateway doesn't know where that node's patches are.
+- Where four fifths of the cost was marginal, sharing a boundary saved nothing that showed, and the doubled bursts raised the agents' cost.
+- Acks' p99 of 110 ms on Apart was not the budget's doing: the gateways let all 771 commands in at once.
+- Letting a user have only one long gap's worth of handlers open left waits of up to 20 s, so [bug 1540](bugs/bug-1540-acked-handlers-wait-for-spaced-batches.md) stays.
+- The source did not shrink. Tests of behaviour hold each of the other regulators: those of meetings, monitors, ranks with no reduction, and fairness.
 
 ## The status read low on a slow node
 

@@ -89,7 +89,7 @@ def check_cut(weight: float, times: float, periods: int) -> None:
 @given(st.floats(0.3, 8), st.floats(1.21, 3))
 def test_a_cut_stops_near_the_rate_that_fits_while_gateways_savings_still_hide_it(weight, times):
     beyond_s = (times * 0.04 - controller.CEILING * BUDGET) * PERIOD_S
-    check_cut(weight, times, max(10, math.ceil(BUDGET / beyond_s)))  # until it is a second of the budget ahead
+    check_cut(weight, times, max(10, math.ceil(2 * BUDGET / beyond_s) + 1))  # until it is 2 s of the budget ahead
 
 
 @pytest.mark.parametrize("times", [1.6, pytest.param(1.25, marks=unmet("bug 1522: queries may first owe 40 ms"))])

@@ -52,6 +52,16 @@ def test_a_flood_of_queries_costs_no_command_and_holds_only_the_acks_of_a_burst(
 
 
 @pytest.mark.parametrize("seed", range(3))
+def test_spells_of_several_seconds_hold_nothing_back_while_the_mean_fits(seed):
+    with loaded(replace(ROW, answering_s=1.5e-4), 100, seed=seed) as (world, queries, _):
+        seen = strides(world, 20)
+        for _ in range(3):
+            for world.slowness, seconds in ((3.5, 6), (1, 24)):
+                seen |= strides(world, seconds)
+    assert seen == {1} and queries.served == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
 def test_a_cost_that_comes_once_leaves_no_refusals_behind(seed):
     with loaded(ROW, 120, seed=seed) as (world, queries, _):
         world.run(10)

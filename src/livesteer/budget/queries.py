@@ -25,10 +25,13 @@ _CREDIT_S, _CREDIT_STEPS = 1.0, 16  # Queries may run ahead by the budget of so 
 # A load that is under so many times what has fitted is steady, and has so many times that credit. Its debt comes of a
 # host's slow spell, which no refusal would shorten.
 _STEADY, _STEADY_CREDIT = 1.6, 2.0
-# A rate that holds queries back brings their debt to this part of the credit, in about so long.
-# Meanwhile it is between these parts of the rate that fits.
-_USUAL_DEBT, _REPAYING_S = 0.3, 2.5
-_IF_STEADY, _IN_FLOOD, _OTHERWISE = (0.97, 1.25), (0.5, 1.0), (0.85, 1.25)
+_USED_TO_S = 20.0  # A load that has nearly fitted for about so long counts as one that has.
+# Sharing a boundary hurts more at longer steps. So beyond this length, a steady load's credit grows faster.
+_LONG_STEP_S, _STRETCH_MAX = 0.115, 4.0
+# A rate that holds queries back restores this part of the credit, up to the budget of so long, so no debt lasts long.
+_IN_HAND, _IN_HAND_S = 0.7, 1.15
+_REPAYING_S = 2.5  # That takes about so long, and meanwhile it is between these parts of the rate that fits.
+_IF_STEADY, _IN_FLOOD, _OTHERWISE = (0.95, 1.25), (0.5, 1.0), (0.85, 1.25)
 _WORTH_A_SECOND = 0.5  # For each second that sharing adds to a wait, the fixed part must be so much of their share.
 # So many steps share a boundary only if they take less than so long together, and more only within the last.
 # Each doubling saves half as much as the one before, and doubles the burst of replies, whose last may come stale.
@@ -56,7 +59,7 @@ class QueryPace:
         self._shared_at_s = 0.0  # The least that has been owed since that last grew.
         # Means over the last few seconds, for each second: what the ranks were sent, and the two parts of its cost.
         self._admitted = self._marginal = self._fixed = self._recent_s = 0.0
-        self._fitted = 0.0  # `_admitted`, when nothing was last owed
+        self._fitted = 0.0  # `_admitted`, when nothing was last owed, or as it has since been for long
 
     def settle(self, reading: Reading, spent_s: float, aim: float, floor: float, budget: float, step_s: float) -> None:
         """End a period in which queries took `spent_s`, hiccups apart.
@@ -68,18 +71,23 @@ class QueryPace:
         own_s = max(reading.elapsed_s - reading.spent.quick, reading.elapsed_s / RANGE) or 1.0
         credit_s, owed_before_s = budget * max(_CREDIT_S, _CREDIT_STEPS * step_s), account.owed_s
         over_s = max(_REPAYING_S, credit_s / budget, 4 * own_s)
-        self._recent_s = self._recent_s * over_s / (over_s + 2 * own_s) * (self._admitted > 0) + own_s
-        self._admitted += (reading.admitted_s - self._admitted * own_s) / self._recent_s
-        self._marginal += (spent_s * reading.marginal - self._marginal * own_s) / self._recent_s
-        self._fixed += (spent_s * (1 - reading.marginal) - self._fixed * own_s) / self._recent_s
+        self._follow_costs(reading, spent_s, own_s, over_s)
         load, is_steady = spent_s / own_s / aim, 0 < self._admitted < _STEADY * self._fitted
-        account.settle(spent_s - aim * own_s, credit_s * (_STEADY_CREDIT if is_steady else 1.0), aim * over_s)
-        self._fitted = self._fitted if account.owed_s or reading.spent.quick > aim * own_s else self._admitted
-        self._share_boundaries(reading, owed_before_s, credit_s / 4, aim, max(step_s, own_s / (reading.steps or 1)))
+        stretch = min(max(step_s / _LONG_STEP_S, 1.0), _STRETCH_MAX) if is_steady else 1.0
+        overdraft_s = aim * max(_REPAYING_S, own_s)
+        account.settle(spent_s - aim * own_s, stretch * credit_s * (_STEADY_CREDIT if is_steady else 1.0), overdraft_s)
+        if not account.owed_s and reading.spent.quick <= aim * own_s:
+            self._fitted = self._admitted
+        elif not short and self._marginal + self._fixed < _STEADY * aim:
+            self._fitted += (self._admitted - self._fitted) * own_s / (own_s + _USED_TO_S)
+        longest_step_s = max(step_s, own_s / (reading.steps or 1))
+        self._share_boundaries(reading, owed_before_s, stretch * credit_s / 4, aim, longest_step_s)
 
         is_limited = short or (account.overdrawn_s > 0 and load > 1)
         least, most = _IF_STEADY if is_steady else _IN_FLOOD if reading.signals.flooded else _OTHERWISE
-        part = min(max(1 + (_USUAL_DEBT * credit_s - account.owed_s) / over_s / aim, least), most)
+        usual_s = credit_s if reading.signals.flooded else account.credit_s
+        usual_s -= min(_IN_HAND * credit_s, _IN_HAND_S * budget)
+        part = min(max(1 + (usual_s - account.owed_s) / over_s / aim, least), most)
         resting = RESTING_RATE * budget
         rate = follow(self.rate, resting, load / part if is_limited else min(load, 1.0), own_s, short)
         if self._admitted > 0 and (reading.admitted_s or reading.spent.answers):
@@ -88,6 +96,13 @@ class QueryPace:
             fitting = self._admitted * max(max(part * (aim - self._fixed), floor) / marginal, 1 / FALL_MAX)
             rate = fitting if is_limited and account.owed_s else max(fitting, rate, resting * (account.balance_s > 0))
         self.rate = min(max(rate, resting / RANGE), 2 * self.rate, resting * RANGE)
+
+    def _follow_costs(self, reading: Reading, spent_s: float, own_s: float, over_s: float) -> None:
+        """The means begin with a load's first period."""
+        self._recent_s = self._recent_s * over_s / (over_s + 2 * own_s) * (self._admitted > 0) + own_s
+        self._admitted += (reading.admitted_s - self._admitted * own_s) / self._recent_s
+        self._marginal += (spent_s * reading.marginal - self._marginal * own_s) / self._recent_s
+        self._fixed += (spent_s * (1 - reading.marginal) - self._fixed * own_s) / self._recent_s
 
     def _share_boundaries(
         self, reading: Reading, owed_before_s: float, band_s: float, aim: float, step_s: float
