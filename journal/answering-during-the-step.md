@@ -1,5 +1,7 @@
 # Answering during the step, on shared cores
 
+[A later entry](fewer-wakes.md) has today's pacing, copy and choice of lane.
+
 ## The problem
 
 An ordinary solver's replies waited for the next boundary, so the p99 was a whole step or more: 1,880 ms at 935 ms steps on Apart. The aim was a third of a step for steps of 500 ms or more, by default and within 5%.

@@ -24,6 +24,9 @@ With all gateways slow, the agent's wait passes 10 of 10.
 
 **A later attempt was undone.** Counting a frame that is lost on a slow trip as two cut the seeds in which a client leaves from 4 of 60 to 1. But a flood of dear views then added 6.1% in `tests/simulator/test_budget.py`. Other changes of timing have made seeds 7 and 13 pass, but a client still leaves in 5 of 40 seeds. [Three more rules did not end that](../lucky-seeds.md).
 
+**Frames are now kept ahead.** A view's lease began only when it reached an agent, so on a slow way each try found its frame gone. An agent that has refused a solver's own view, or has had its third try, now pins the newest frames for a second.
+A client then leaves in 1 of 40 seeds. Pinning only at the agents that had refused left 1 of 40 too, since another node lost the next try. With stations that are 130 ms away, every seed still failed with that first rule, and the test's seed still does.
+
 **Test.** That test, in `tests/simulator/test_slow_parts.py`. Its first seed now allows no move at all, which had been an expected failure. Seeds that have failed before are added. With stations that are 130 ms away every seed tried fails, so that case is the expected failure.
 
 **Cost.** An agent leaves a slow station 0.85 s later. A query that one working gateway has lost is repeated after two thirds of its timeout, not one.
