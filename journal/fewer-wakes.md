@@ -103,6 +103,7 @@ These runs have the default budget, and all of the changes. The host was at time
 |---|---|---|---|---|---|
 | Apart, after the load's first 12 s | 1,040 | Frames | 100 | 182 | 4.6 |
 | The same with less work, on a starved host | 1,058 | Boundary | 100 | **1,589** | 4.7 |
+| The same again, on a host that was starved more | 1,593 | Frames, then boundary | **98** | | **6.9** |
 | Apart, before the last two changes | 591 | Boundary | 100 | **817** | 3.2 |
 | Far, with forty users' monitors | 380 | Boundary | **62** | | 4.5, of which monitors 1.7 |
 | The same on a slower host, twice, before the last change | 368; 417 | Boundary | **20; 43** | | 5.0; 6.2 |
