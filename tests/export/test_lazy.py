@@ -87,3 +87,12 @@ def test_a_raster_too_large_for_memory_can_be_opened_and_read_in_part():
 def test_a_level_that_the_mesh_lacks_is_refused(level):
     with pytest.raises(BadRequest, match="level must be"):
         random_mesh(0)[0].to_xarray(level=level)
+
+
+@pytest.mark.filterwarnings("error:endian")
+def test_whole_numbers_as_a_zarr_store_types_them_are_saved_with_no_warning(tmp_path):
+    values = np.arange(16).reshape(4, 4)
+    got = gathered([(0, (0, 0), (4, 4))], {"f": [values]}, domain=(0, 0, 4, 4), cells=(4, 4))
+    got.values["f"] = got.values["f"].view(values.dtype.newbyteorder("<"))
+    got.save(tmp_path / "f.nc")
+    assert (xarray.load_dataset(tmp_path / "f.nc")["f"] == values).all()

@@ -74,9 +74,9 @@ class Series:
         files.write_whole(path, overwrite, self._write_csv, lambda _: True)
 
     def headings(self) -> list[str]:
-        """Of a table with a row for each step."""
-        places = ["_".join([self.name, *map(str, at)]) for at in np.ndindex(self.values.shape[1:])]
-        return ["step", "time", *(self.columns or places)]
+        """Of a table with a row for each step. The first two yield their names to a column, as in the console."""
+        own = self.columns or ["_".join([self.name, *map(str, at)]) for at in np.ndindex(self.values.shape[1:])]
+        return [*["reply " * (it in own) + it for it in ("step", "time")], *own]
 
     def __len__(self) -> int:
         return len(self.steps)

@@ -30,7 +30,7 @@ class Large:
     """`array` is a DataArray that describes the band, and `dtype` the type that it is stored as."""
 
     def __init__(self, array: Any, band: Band, dtype: np.dtype) -> None:
-        self._array, self._band, self._dtype = array, band, dtype
+        self._array, self._band, self._dtype = array, band, dtype.newbyteorder("=")
         self._chunk = block_for(band.shape, _CHUNK_CELLS)
         self._sums: dict[tuple[int, ...], int] = {}  # of the chunks that were written, by their corners
 
