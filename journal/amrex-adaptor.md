@@ -46,3 +46,11 @@ Not run: single precision, 1-D, edges and nodes, 3-D under MPI, domains whose in
 
 One loaded run of the second row was cut short by a time limit, and repeated later. Every query was answered. With steps of 5 ms the 5% is missed, and the status doesn't show it. An idle `end_step` takes a steady 0.22 ms there, of which the status counts about 0.05 ms as upkeep.
 The adaptor's own part is small, since the unsteered call takes 0.016 ms. Where the rest goes has not been found.
+
+## A trial from the manual
+
+A model that had written none of Livesteer wrote an `AmrCore` code for a moving torch on a plate, with three levels at ratios 2 and 4. Steering took eight lines of C++ and two of CMake, and worked at the first build.
+It was run in 2-D and 3-D on one rank, with 98 layouts among the steps that were queried. From a light client, 186 sets of sums, maxima and probes, 37 gathers, 26 writes, 315 recorded rows and two kept maps agreed with its plotfiles. So did the maxima and integrals of 24 refreshes in pvpython. A reply with a planted wrong step was caught.
+
+[Its cost](../docs/performance.md#amrex) was timed inside the solver, after 5 s of the load. Waits ran from the scheduled send, in one asyncio process. The status said 3.9 to 4.6%, which is up to 0.6 points below the time in `end_step`.
+Its queries waited far longer than those above: at steps of 33 ms the median was about a step, and the p99 about four. The load used nearly all of the budget there. Where that time goes was not traced.

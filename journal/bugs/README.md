@@ -85,6 +85,7 @@ some of them. Of 864: 786 fixed, 50 partly fixed, 4 open, 20 shown to be impossi
 | [1525](bug-1525-dear-record-is-thinned-late.md) | tried and failed | A record that makes uneven ranks meet is thinned only after 15 to 30 s |
 | [1540](bug-1540-acked-handlers-wait-for-spaced-batches.md) | partly fixed | Acked handlers wait long once batches come seconds apart |
 | [1541](bug-1541-untimed-reactions-refuse-timetables.md) | open | A cheap reaction that has never run gets ordinary schedules rejected |
+| [1560](bug-1560-closed-branch-lacks-its-last-step.md) | open | A closed branch lacks the step at which it stood |
 
 ## Fixed
 
