@@ -6,6 +6,7 @@ The ranks share CORES, and the budget is doubled, so that all of the load is ser
 reductions are left out, and given apart: the solver has them anyway, and they show how quick the machine was.
 With SIDE=8 the ranks hold 1/64 of the mesh, as a core of Row does, and with 32 as one of Wide.
 Give them 4 and 1 for RANKS and CORES.
+BUDGET=0.05 halves the spare copies, which are a share of the budget.
 With TRACED_STEPS="100 120" and TRACE=FILE, one rank lists every call of those steps.
 """
 
@@ -27,7 +28,14 @@ from bench.workload import Load
 def main(seconds: str = "30", ranks: str = "12", cores: str = "3", work: str = "1.3") -> None:
     warm_up()
     sizes = {"ranks_per_node": int(ranks), "patches": 488 * int(ranks), "cores_per_node": int(cores)}
-    setting = Setting(nodes=1, **sizes, work=float(work), budget=0.1, plate_size=3, **CASES["own-shared"])
+    setting = Setting(
+        nodes=1,
+        **sizes,
+        work=float(work),
+        budget=float(os.environ.get("BUDGET", "0.1")),
+        plate_size=3,
+        **CASES["own-shared"],
+    )
     with scratch(None) as folder:
         paths = [str(Path(__file__).with_name("step_timer")), *os.environ.get("PYTHONPATH", "").split()]
         os.environ.update(STEP_COSTS=str(folder), PYTHONPATH=":".join(paths))
