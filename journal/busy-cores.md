@@ -51,7 +51,7 @@ The first two would have saved about 0.1 points at 100 ms. The gain of the third
 
 **None was kept.** A rank tells of its work once a period, and a slow node must be named within 5 s. In the simulator, with 300 ms steps, a node was slowed at six different moments.
 It was named after 4.25 to 6.5 s with the third rule, and after 3.5 to 4.5 s with none. Lengthening only the periods that follow steady steps still gave up to 6 s.
-By the figure above, this gives up about 0.1 points at long steps. To have both, a rank would have to tell of its work at ballots.
+By the figure above, this gives up about 0.1 points at long steps. To have both, a rank would have to tell of its work at ballots, [as it now does](short-way.md).
 
 ## Two tests that failed by chance
 

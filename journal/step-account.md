@@ -3,7 +3,7 @@
 ## The problem
 
 The standard load should add 3% to a 100 ms step on Apart, and its p99 should be within 100 ms of the longest step. Release f1502234 added 5.5 to 6.6%.
-**The wait met its target in traced runs, and the cost did not.** This entry covers the kernels and a rank's usual boundary. [The agent](lean-agent.md) has its own.
+**The wait met its target in traced runs, and the cost did not.** This entry covers the kernels and a rank's usual boundary. [The agent](lean-agent.md) has its own, and [the short way](short-way.md) came later.
 
 All figures are from a virtual machine that other work kept busy, where a step's work took about 1.6 times as long as on a quiet one.
 
