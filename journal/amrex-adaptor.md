@@ -45,7 +45,7 @@ Not run: single precision, 1-D, edges and nodes, 3-D under MPI, domains whose in
 | 3,501 | 210 to 252 ms | 0.01% | 0.5 to 0.6% | 1.8 to 1.9% | 2.2% | 3 to 5 ms |
 
 One loaded run of the second row was cut short by a time limit, and repeated later. Every query was answered. With steps of 5 ms the 5% is missed, and the status doesn't show it. An idle `end_step` takes a steady 0.22 ms there, of which the status counts about 0.05 ms as upkeep.
-The adaptor's own part is small, since the unsteered call takes 0.016 ms. Where the rest goes has not been found.
+The adaptor's own part is small, since the unsteered call takes 0.016 ms. Part of the rest was [code that no clock timed](short-way.md#amrex-at-short-steps).
 
 ## A trial from the manual
 
