@@ -22,9 +22,9 @@ from livesteer.launch.folder import write_cluster
 from livesteer.log import export_run, marks
 from livesteer.log.opening import open_for_gateway
 from livesteer.model.cluster import FILE_NAME, load_cluster, split_address
-from livesteer.model.entries import Outcome
+from livesteer.model.entries import Command, Outcome
 from livesteer.model.errors import Unavailable, UsageError
-from livesteer.wire import link, tree
+from livesteer.wire import codec, link, tree
 from tests.log.helpers import command
 from tests.ports import free_ports
 from tests.support.deployment import deployment, until
@@ -86,7 +86,8 @@ class Log:
 
     def ack(self, **more):
         async def submit():
-            return await self._log.submit(replace(command(secrets.token_hex(), 1), **more))
+            body = codec.encode(Command("pond#0", "stir", {}, client=(client := secrets.token_hex())))
+            return await self._log.submit(replace(command(client, 1), **{"body": body} | more))
 
         return self._runner.run(submit())
 
