@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import shutil
 import sys
 import urllib.request
 
@@ -21,6 +22,13 @@ from tests.system.test_backup import start, start_roles
 
 SALTMARSH = ["saltmarsh", "--resume"]
 FIELDS = ["level", "u", "v", "bed"]
+# This `livesteer` is killed while it fills a branch's folder.
+DYING = """
+import os, runpy
+from livesteer.launch import branching
+branching.unpack_shares = lambda *_: os._exit(9)
+runpy.run_module("livesteer", run_name="__main__")
+"""
 
 
 @pytest.fixture(scope="module")
@@ -162,6 +170,8 @@ def test_a_branch_takes_over_with_the_addresses_tokens_and_numbering(site, gatew
         assert code == 2 and "still running" in said and not (site.home / "new").exists()
         site.kill(job.process, *roles)
 
+        assert site.call(sys.executable, "-c", DYING, "branch", "cut", "--dir", parent, "--take-over")[0] == 9
+        assert "has not finished" in Job(site, "too soon", last=80, resume="step10").result()
         site.must("livesteer", "branch", "new", "--dir", parent, "--take-over", "--skip", wrong.index)
         site.folder = site.home / "new"
         roles = start_roles(site)
@@ -194,6 +204,17 @@ def test_one_whose_end_is_its_solvers_last_step_is_served_there(parent, tmp_path
         [*SALTMARSH, "--steps", str(end)], timeout=TIMEOUT_S
     ) as other:
         assert (other.status().state, other.series("sea").steps[-1]) == ("ended", end) and whole(other) == state
+
+
+def test_a_second_start_from_beyond_the_end_is_refused_and_one_from_the_copy_stands_there(parent, tmp_path):
+    _, run, _, _, end, state = parent
+    what_if, solver = run.branch(tmp_path / "twice", until_step=end), [*SALTMARSH, "--steps", str(end + 50)]
+    what_if.start(solver, timeout=TIMEOUT_S).close()  # Saltmarsh saves its next step as it ends.
+    with pytest.raises(LaunchError, match="Make the branch again"), what_if.start(solver):
+        pass
+    shutil.rmtree(tmp_path / "twice/saltmarsh-checkpoints")
+    with what_if.start(solver, timeout=TIMEOUT_S) as other:
+        assert other.status().step == end and whole(other) == state
 
 
 def test_one_from_three_gateways_over_tls_has_the_large_arrays_and_every_record(start_cluster, tmp_path, monkeypatch):

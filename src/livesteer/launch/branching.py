@@ -90,6 +90,8 @@ def from_folder(
             cluster = _laid_out_like(cluster, port)
         begun = attempt_in(started_file(parent, old.run_id)) * wish.takes_over
         cluster = _seed(folder, cluster, wish, arrays, checkpoint, begun)
+        if wish.takes_over:
+            write_private(replaced_file(parent, old.run_id), os.fsencode(folder))
         if (parent / SAVED).exists() and (saved := load_saved(parent)).cluster.run_id == old.run_id:
             return _save_local(folder, replace(saved, cluster=cluster, saltmarsh=_with_own_files(saved, folder)))
         before = load_connection(parent) if (parent / CONNECTION).exists() else None
@@ -125,8 +127,8 @@ def _replacing(parent: Path, old: Cluster, folder: Path) -> Iterator[None]:
     """No attempt can begin in the parent from here on, so a gateway that is started there acks nothing."""
     with Claims() as claims:
         claims.folder(parent)
-        check_not_replaced(parent, old.run_id)
-        write_private(note := replaced_file(parent, old.run_id), os.fsencode(folder))
+        check_not_replaced(parent, old.run_id, takes_over=True)
+        write_private(note := replaced_file(parent, old.run_id), b"")
         try:
             Move(parent, old, ()).check(keeps_etcd=False)
             yield

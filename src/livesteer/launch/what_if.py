@@ -101,7 +101,8 @@ class WhatIf:
         with ExitStack() as stack:
             with importing_beside(words):
                 stack.enter_context(cluster)
-                cluster.start_command(words, env={"PYTHONUNBUFFERED": "1"}, ranks=ranks if ranks > 1 else None)
+                env = {"PYTHONUNBUFFERED": "1", "LIVESTEER_MUST_STAND": "1"}
+                cluster.start_command(words, env=env, ranks=ranks if ranks > 1 else None)
             with _showing(self._branch, progress) as show, cluster.connect() as run:
                 while not _has_arrived(cluster, run, self._branch, show):
                     if given_up.wait(_LOOK_S):

@@ -26,6 +26,7 @@ from livesteer.model.entries import (
     FORMAT,
     TRACK,
     Blob,
+    Branching,
     Checkpoint,
     Command,
     Entry,
@@ -160,6 +161,13 @@ class LogSource:
             raise UsageError(f"a resume no longer takes skip or revise, nor their variables. {_CHANGING_THE_PAST}")
         cluster = load_cluster(self._folder)
         check_not_replaced(Path(self._folder), cluster.run_id)
+        if cluster.branch and progress and os.environ.get("LIVESTEER_MUST_STAND"):  # `WhatIf.start` sets it.
+            end = Branching(until_step=cluster.branch.until_step, until_time=cluster.branch.until_time)
+            if end.has_reached_end(progress.step, progress.time):
+                raise UsageError(
+                    f"the solver's checkpoint is of step {progress.step}, so the branch can't stand at its end. Make "
+                    "the branch again, or read what it has kept with livesteer.open, or go on with `livesteer run`"
+                )
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.origin)
         attempt, script = self._client.begin(progress, _abandoned_attempt(cluster.run_id, progress))

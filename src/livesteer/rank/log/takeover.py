@@ -32,17 +32,19 @@ def closed_file(folder: Path, run_id: str) -> Path:
 
 
 def replaced_file(folder: Path, run_id: str) -> Path:
-    """It names the folder of the branch that has taken the run's place."""
+    """It names the folder of the branch that has taken the run's place. It is empty until that can be started."""
     return folder / f"replaced-{run_id}"
 
 
-def check_not_replaced(folder: Path, run_id: str) -> None:
+def check_not_replaced(folder: Path, run_id: str, takes_over: bool = False) -> None:
     with suppress(FileNotFoundError):
-        branch = os.fsdecode((path := replaced_file(folder, run_id)).read_bytes())
-        raise UsageError(
-            f"the branch in {branch} has taken this run over, so go on there. To give that up with all that it has "
-            f"acked, remove it and {path}"
-        )
+        if branch := os.fsdecode((path := replaced_file(folder, run_id)).read_bytes()):
+            raise UsageError(
+                f"the branch in {branch} has taken this run over, so go on there. To give that up with all that it "
+                f"has acked, remove it and {path}"
+            )
+        if not takes_over:
+            raise UsageError(f"a take-over has not finished. If it was killed, run it again, or else remove {path}")
 
 
 def attempt_in(path: Path) -> int:
