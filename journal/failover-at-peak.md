@@ -88,6 +88,25 @@ With the window that counts received answers, the same faults ran once more on q
 **None of the eight kills and freezes of a gateway, station, agent or cell made another query slow or stale.** The slowest took 930 ms, the slowest ack 84 and the slowest confirmation 542.
 A node that was frozen with its ranks stopped the solver for 3 s, and two replies were stale after it.
 
+## With frames, a lost agent held up everybody
+
+The same faults at steps of 586 ms, where agents answer from frames, showed another fault. From 1.25 s after an agent froze, queries that didn't need it waited up to a step, and some were stale.
+A gateway that can't hear every node took a frame only once a ballot had proved it, which is a step later. In the simulator every reply was then one step older than usual.
+That this also made the waits is inferred: a client that has seen a later step or command can't be shown that frame.
+
+**The rule.** While frames are fresh, one that all ranks within reach have will do. A reply is still proved whole by its area or its ranks, and a node that comes back without that frame makes the query start again.
+The first version made each gap's region the whole domain, since only the proof says that no patch has moved. So a reply that will be partial waits for the proof, for two steps at most.
+
+| Frozen for 3 s, one run of each version | Others' slow or stale queries during the freeze | From its last quarter second on |
+|---|---|---|
+| An agent, before | 68; 322 | 28; 26 |
+| After | 0; 0 | 78; 0 |
+| A cell, before | 87 | 1 |
+| After | 0 | 238 |
+
+The runs' calm waits differed, so slow means 0.27 s before and 0.36 after. **The thaw still makes others wait,** for up to 0.95 s. The hundreds of queries that were waiting for that node all start again at once,
+and more of them do now that partial replies leave later. None of the others' replies was stale.
+
 ## The crowd's 320 "redials"
 
 No link had broken. The benchmark gave all dials since the start as those of one phase. Tracing each dial of 160 nodes on three cores showed 173 at the start, the stations' included, and 36 under load.

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import asyncio
+
 import numpy as np
 import pytest
 
@@ -9,6 +11,7 @@ from livesteer.budget.scheduler import Job
 from livesteer.gateway import Gateway
 from tests.races.support import answered, losing, outcome
 from tests.simulator.seams import watch
+from tests.simulator.toy import PATCHES
 
 
 @pytest.mark.parametrize("hurt", ["freeze", "kill"])
@@ -265,3 +268,27 @@ def test_an_agent_that_started_before_its_station_goes_to_it_within_two_seconds(
     world.start("station0")
     world.run(2)
     assert uplink.link.transport.peer.host == "station0"
+
+
+@pytest.mark.parametrize("hurt", ["freeze", "kill"])
+def test_replies_that_need_no_lost_node_are_of_the_newest_frame_at_long_steps(boot, hurt):
+    world = boot(nodes=4, ranks=4, stations=2, step_s=0.55)
+    user = world.user("ann").ready()
+
+    def lags() -> set[int]:
+        """Of a probe in each patch that can be reached, in the middle of a step."""
+        step = world.job.step
+        world.until(lambda: world.job.step > step, "no step finishes")
+        world.run(0.2)
+
+        async def ask(run):
+            asked = [run["row"].probe("level", at=(it + 0.5, 0.5), timeout=0.2) for it in range(PATCHES)]
+            return await asyncio.gather(*asked, return_exceptions=True)
+
+        step = world.job.step
+        return {step - it.step for it in user.call(ask) if not isinstance(it, Exception)}
+
+    usual = [lags() for _ in range(6)][-1]
+    getattr(world, hurt)("agent1")
+    world.run(2)
+    assert len(usual) == 1 and [lags() for _ in range(4)] == [usual] * 4

@@ -278,7 +278,15 @@ class Flights:
             return Fate.AGAIN if late and self._is_dropped(flight, tally, now) else Fate.WAIT
         if lacking & run_state.heard:
             return Fate.AGAIN if self._is_hopeful(flight, now) or flight.tries < _TRIES_MAX else Fate.PART
-        return Fate.PART if run_state.given_up(now) and (tally.mark or not run_state.heard) else Fate.WAIT
+        if run_state.heard and (not tally.mark or self._awaits_proof(tally, now)):
+            return Fate.WAIT
+        return Fate.PART if run_state.given_up(now) else Fate.WAIT
+
+    def _awaits_proof(self, tally: Tally, now: float) -> bool:
+        """Whether the next ballot may show that no patch has moved, so that the gaps' regions can stay small."""
+        vitals = self._run_state.vitals
+        is_stepping = self._run_state.regular and not self._run_state.is_idle
+        return is_stepping and tally.serial > vitals.proved and now < tally.sent_at + 2 * vitals.step_s + _STALE_S
 
     def _is_hopeful(self, flight: Flight, now: float) -> bool:
         """Whether a later step is likely to come in time."""

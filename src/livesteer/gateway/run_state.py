@@ -311,7 +311,10 @@ class RunState:
         return renewed
 
     def take_reports(self) -> None:
-        """A frame is safe once the summaries account for every rank, or once any ballot has proved it."""
+        """A frame is safe once the summaries account for every rank, or once any ballot has proved it.
+
+        That proof comes a step later. So while frames are fresh, one that all ranks within reach have will do.
+        """
         children = self._children.current
         now = self._clock()
         vitals = self.vitals = self._children.vitals()
@@ -325,7 +328,8 @@ class RunState:
                     ranks = ranks | holding.ranks
                     mark = holding.mark
                     lasts = lasts and holding.lasting
-            if mark and (ranks == self.everyone or serial <= vitals.proved):
+            is_enough = self.regular and self.heard and not self.heard & ~ranks
+            if mark and (ranks == self.everyone or serial <= vitals.proved or is_enough):
                 holdings = [it.holdings[serial] for it in children if serial in it.holdings]
                 self.mark, self.lacking = mark, set().union(*[it.lacking for it in holdings])
                 if ranks == self.everyone:
