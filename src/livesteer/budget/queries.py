@@ -112,11 +112,12 @@ class QueryPace:
         # A first sudden rise may be a flood's, and gateways have yet to say whose.
         has_risen = min(owed_s, owed_before_s + band_s / 2) > max(self._shared_at_s, band_s) + band_s
         is_held = (reading.signals.short or owed_s > 4 * band_s) and owed_before_s > band_s
+        room = aim if owed_s < band_s else aim / 2
         if reading.signals.hogged:
             steps = 1
         elif (has_risen or is_held) and self._fixed > min(_WORTH_A_SECOND * steps * step_s, 1 / 4) * aim:
             steps *= 1 + (2 * steps * step_s < _APART_S_MAX.get(2 * steps, _BRIEF_S))
-        elif (owed_s < band_s and self._marginal + 2 * self._fixed < aim) or steps * step_s > _APART_S_MAX[2]:
+        elif self._marginal + 2 * self._fixed < room or steps * step_s > _APART_S_MAX[2]:
             steps = max(steps // 2, 1)
         self._shared_at_s = owed_s if steps > self.steps else min(self._shared_at_s, owed_s)
         self._fixed *= self.steps / steps
