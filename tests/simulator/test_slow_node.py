@@ -43,11 +43,13 @@ def test_the_status_is_true_and_a_load_that_only_just_fits_is_never_held_back(se
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_flood_of_queries_costs_no_command_and_holds_only_the_acks_of_a_burst(seed):
+def test_a_flood_of_queries_holds_no_ack(seed):
     with loaded(replace(ROW, command_s=3e-4, query_s=2e-5), 300, seed=seed) as (world, queries, commands):
         world.run(20)
+        assert commands.served == 1
+        commands.forget()  # Only a few of a handler's first calls may be open, until it has been timed.
         stretch = measure(world, 40)
-    assert commands.served == 1 and commands.percentile(0.95) < ACK_S
+    assert commands.served == 1 and commands.percentile(1) < ACK_S
     assert queries.served < 0.5 and 0.8 * BUDGET < stretch.added < BUDGET
 
 

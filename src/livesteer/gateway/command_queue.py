@@ -210,7 +210,9 @@ class CommandQueue:
             most: float = _STEPS_OPEN * self._bills.at_one_step(guess.kind)
         else:
             most = _PLANS_SHARE * self._run_state.vitals.step_s / max(job.cost_s, guess.cost_s)
-        room = max(most, _FEW_OPEN) - self._open_by[caller.user, guess.kind]
+        # While queries share boundaries, commands gather for as long, and that must hold no ack.
+        gathering = min(self._run_state.allowance.answer_steps, _STEPS_OPEN) if job.timed else 1
+        room = max(most, _FEW_OPEN * gathering) - self._open_by[caller.user, guess.kind]
         if room <= 0 and self._is_held_up():
             room = (
                 math.inf
