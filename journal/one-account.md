@@ -54,7 +54,7 @@ So that constant lies in a narrow range, and one test bounds it on each side. Sa
 - With the slow node the standard load does not fit. One run served 75%. The slow core's CPU time gave 5.9% for steering, its steps 6.3%, and the status 6.5. So the floor for the marginal cost does let a run pass the budget.
 - Refusals don't yet spare the queries that miss the slow node. A gateway doesn't know where that node's patches are.
 - Where four fifths of the cost was marginal, sharing a boundary saved nothing that showed, and the doubled bursts raised the agents' cost.
-- Acks' p99 of 110 ms on Apart was not the budget's doing: the gateways let all 771 commands in at once.
+- Acks' p99 of 110 ms on Apart was not the budget's doing: the gateways let all 771 commands in at once. In the simulator, acks did wait while commands gathered beside shared boundaries, since a user could have only six calls of a handler open. That limit now grows with the steps that share one.
 - Letting a user have only one long gap's worth of handlers open left waits of up to 20 s, so [bug 1540](bugs/bug-1540-acked-handlers-wait-for-spaced-batches.md) stays.
 - The source did not shrink. Tests of behaviour hold each of the other regulators: those of meetings, monitors, ranks with no reduction, and fairness.
 
