@@ -138,3 +138,26 @@ def test_a_step_that_the_gateway_hears_of_a_moment_later_costs_no_refusal(boot, 
     claimed = api.Seen(1, world.job.step + 3)
     monkeypatch.setattr(user.run.session, "seen", claimed)
     assert outcome(world, user.send()).step > claimed.step
+
+
+def test_a_subscription_that_waits_for_a_resume_to_catch_up_has_not_looked_again(boot):
+    world = boot()
+    user = world.user("ann").ready()
+    run_to(world, 400)
+    confirmed = outcome(world, user.send())
+    updates = user.run["row"].subscribe("sum", field="level", timeout=0.5)
+    assert user.call(lambda run: anext(updates)).step >= confirmed.step
+    world.job.kill()
+    resume(world)
+    world.kill("gateway0")  # The subscription must be opened again, which times out.
+    world.start("gateway0")
+    world.run(1.5)
+
+    async def wait_for_an_update():
+        await anext(updates)
+
+    waiting = user.process.create_task(wait_for_an_update())
+    world.run(2)
+    assert not waiting.done() and world.job.step < confirmed.step
+    with pytest.raises(Resumed):
+        user.call(lambda run: run["row"].command("stir", number=1))

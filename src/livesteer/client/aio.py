@@ -118,7 +118,7 @@ class Object(Declared):
         def wrap(answer: api.Reply, skipped: int) -> Reply:
             return whole(Reply(answer, self.spec, view, given, skipped), allow_partial)
 
-        return Subscription(Follower(self.session, request, seconds(timeout, self.run.timeout), self.run.status), wrap)
+        return Subscription(Follower(self.session, request, seconds(timeout, self.run.timeout), self.run.timeout), wrap)
 
     @unless_declared
     def define(
@@ -496,7 +496,9 @@ class Run:
 
     async def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
         """The run's health. With `nodes`, each agent adds its own figures."""
-        return await self._ask(api.Inspect(0, bool(nodes)), timeout)
+        status: api.Status = await self._ask(api.Inspect(0, bool(nodes)), timeout)
+        self.session.seen = self.session.seen.after(status)
+        return status
 
     async def history(
         self,

@@ -13,7 +13,6 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any
 
@@ -31,15 +30,13 @@ logger = logging.getLogger(__name__)
 
 
 class Follower:
-    def __init__(
-        self, session: Session, request: api.Subscribe, timeout_s: float, status: Callable[[], Awaitable[api.Status]]
-    ) -> None:
+    def __init__(self, session: Session, request: api.Subscribe, timeout_s: float, status_timeout_s: float) -> None:
         updates.check_every(request.every)
         self.link: Link | None = None  # on which it is open
         self._session = session
         self._request = request
         self._timeout_s = timeout_s
-        self._status = status
+        self._status_timeout_s = status_timeout_s
         self._id = 0
         self._last: api.Shown | None = None
         self._waiting: deque[tuple[api.Reply, float]] = deque(maxlen=_WAITING_MAX)  # with when each came
@@ -166,7 +163,7 @@ class Follower:
     async def _may_go_on(self) -> bool:
         if not self._last:
             return False
-        status = await self._status()
+        status = await self._session.request(api.Inspect(0), self._status_timeout_s)
         is_resuming = status.state == "waiting" and status.attempt > self._last.attempt
         return is_resuming or status.state in ("running", "paused", "stalled")
 

@@ -307,7 +307,8 @@ class Session:
         call = self._calls.pop(id)
         if call.partial and isinstance(answer, Unavailable | Overloaded):
             answer = call.partial
-        self.seen = self.seen.after(answer)
+        if type(answer) is not api.Status:  # It counts only if the caller is shown it: see `Run.status`.
+            self.seen = self.seen.after(answer)
         if type(call) is Opening:
             self._finish_opening(id, call, not (isinstance(answer, SteeringError) or call.future.done()))
         _settle(call.future, answer)
