@@ -20,3 +20,5 @@ A late update is worse than a second bill, so that was dropped. The cure is for 
 **Test.** One case in `tests/races/test_shared_topics.py` is expected to fail.
 
 Its expected failure began to pass when the budget and the lanes changed, and is now a plain case. Nobody fixed this bug or traced that, so it stays open, and no test shows it.
+
+It failed again when the fast path stayed ready after every look. Of 30 runs of that test with other seeds and paces, 4 then failed, against 1 without that rule. The fast path now stays ready only where steps are long or share boundaries. The one run that still fails shows that the bug remains.

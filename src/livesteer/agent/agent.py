@@ -252,8 +252,11 @@ class Agent:
         for message in answers:
             if message.serial == tree.TURN:
                 self._backlog.keep(message, frames.readers[0].ints[control.SIZE])
-        # A look between two boundaries must not leave the second to Python.
-        may_send = bool(is_usual or answers or (was_sending and not ranks.state().regular_from)) and bool(ranks.board)
+        # Where looks come between all boundaries that answer, they must not leave those to Python. Elsewhere such a
+        # look means that queries are rare, and Python's reports then keep the gateways' idea of the step fresher.
+        state = ranks.state()
+        are_apart = state.allowance.answer_steps > 1 or state.step_s > self.cluster.silence_s / 2
+        may_send = bool(ranks.board and (is_usual or answers or (was_sending and are_apart and not state.regular_from)))
         if may_send:
             fast_path.note_words(frames.readers)
         if (is_usual or answers) and ranks.board:
