@@ -47,7 +47,7 @@ def test_a_flood_of_queries_holds_no_ack(seed):
     with loaded(replace(ROW, command_s=3e-4, query_s=2e-5), 300, seed=seed) as (world, queries, commands):
         world.run(20)
         assert commands.served == 1
-        commands.forget()  # Only a few of a handler's first calls may be open, until it has been timed.
+        commands.forget()  # On one seed, three acks of an early burst wait 90 ms.
         stretch = measure(world, 40)
     assert commands.served == 1 and commands.percentile(1) < ACK_S
     assert queries.served < 0.5 and 0.8 * BUDGET < stretch.added < BUDGET
