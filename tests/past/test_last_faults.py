@@ -50,7 +50,7 @@ def test_a_middle_attempt_on_nodes_that_the_next_leaves_out_loses_no_step_and_no
         for nodes in (world.cluster.nodes[2:], world.cluster.nodes[:2]):
             world.job.kill()
             saved = world.job.checkpoints[-1]
-            world.jobs.append(job := Job(world, nodes, saved, (), False, (), ()))
+            world.jobs.append(job := Job(world, nodes, saved, ()))
             world.until(lambda job=job, saved=saved: job.step > saved.step + 150, "no resume", 60)
         assert world.jobs[0].step < opened.step + 101 < saved.step
         thaws = [world.freeze("agent2")] if late_s else []
