@@ -42,7 +42,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from livesteer._native import Sums
+from livesteer._native import Sums, without_traps
 from livesteer.budget import clock, cores
 from livesteer.budget.controller import RECENT_S
 from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
@@ -278,7 +278,7 @@ class Sensor(Sums):
 
         They then show its ranks' slack, unless they were `skipping` steps.
         """
-        self.slowness = self._slowness.count(self.table, self._core)
+        self.slowness = without_traps(self._slowness.count, (self.table, self._core))  # It compares NaNs.
         by_drift_s, with_timing_s, with_monitors_s, lost_s, usable_s, drift, ballot_s, commanded_s = votes[:8]
         self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
