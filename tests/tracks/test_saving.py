@@ -13,6 +13,8 @@ import pytest
 import livesteer
 from livesteer.launch import branching
 from livesteer.launch.collecting import wait_until_saved
+from livesteer.log.branch import Wish
+from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
 from tests.support.basin import basin, cluster_of, shell
 from tests.system.support import LIVESTEER
@@ -125,16 +127,17 @@ def test_a_branchs_log_is_no_older_than_a_checkpoint_that_the_solver_saves_meanw
     def newest():
         return max(tmp_path.glob("saved*"), key=lambda it: int(it.name.removeprefix("saved")), default=None)
 
-    def save_again(checkpoint, folder, copy=branching.checkpoints.Checkpoint.copy_into):
+    def save_again(checkpoint, target, copy=branching._copy):
         step = run["sea"].set(gates=2).wait().step
         wait_until(lambda: int(newest().name.removeprefix("saved")) > step)
         cluster.end_simulation()
-        shutil.copy(newest(), checkpoint.path)
-        return copy(checkpoint, folder)
+        shutil.copy(newest(), checkpoint)
+        return copy(checkpoint, target)
 
     with cluster_of(tmp_path, savers=[0, 1]) as cluster, cluster.connect(timeout=60) as run:
         (tmp_path / "save").touch()
         wait_until(lambda: len(list(tmp_path.glob("saved*"))) > 1)
         shutil.copy(min(set(tmp_path.glob("saved*")) - {newest()}), state := tmp_path / "state")
-        monkeypatch.setattr(branching.checkpoints.Checkpoint, "copy_into", save_again)
-        assert branching.make_branch(cluster.folder, tmp_path / "new", state, [], None, None).cluster.restore.head == 1
+        monkeypatch.setattr(branching, "_copy", save_again)
+        branching.from_folder(cluster.folder, tmp_path / "new", Wish(), {}, state)
+        assert load_cluster(tmp_path / "new").restore.head == 1

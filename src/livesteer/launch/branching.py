@@ -13,6 +13,7 @@ import shutil
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -78,7 +79,12 @@ def from_folder(
     with _filling(folder), ExitStack() as stack:
         if wish.takes_over:
             stack.enter_context(_replacing(parent, old, folder))
-        asyncio.run(export_run(parent, folder / "backup", data, add_past=add_past, doubts_copy=wish.takes_over))
+        export = partial(export_run, parent, backup := folder / "backup", data, doubts_copy=wish.takes_over)
+        asyncio.run(export(add_past=add_past))
+        if checkpoint and not any(_is_in(it, checkpoint) for it in WholeLog.read(backup).state.checkpoints):
+            checkpoint = _copy(checkpoint, folder / _CHECKPOINTS / ("" if checkpoint.is_dir() else checkpoint.name))
+            backup.unlink()  # A live solver may have saved there again, and the log must be no older than the copy.
+            asyncio.run(export(add_past=add_past))
         cluster = with_credentials_in(parent, old)
         if wish.takes_over:
             cluster = replace(cluster, secret=new_identity()[1], written_in="")
@@ -177,17 +183,22 @@ def _seed(
 def _copy_checkpoint(
     past: branch.Past, wish: branch.Wish, last: int, given: Path | None, into: Path
 ) -> tuple[Path | None, Checkpoint | None]:
-    """The newest listed one that fits and can be read, within `given`. If that holds none, it is copied as it is."""
-    is_listed = not given or any(Path(it).resolve().is_relative_to(given) for it in past.state.checkpoints)
-    for it in past.choices(wish, last) if is_listed else ():
-        if not given or Path(it.path).resolve().is_relative_to(given):
+    """The newest listed one that fits and can be read, within `given`. One that isn't listed is in `into` already."""
+    if given and given.is_relative_to(into):
+        return given, None
+    for it in past.choices(wish, last):
+        if not given or _is_in(it.path, given):
             try:
                 return (copy := _copy(Path(it.path), into / Path(it.path).name)), replace(it, path=str(copy))
             except (FileNotFoundError, PermissionError, NotADirectoryError, shutil.Error):  # It may have been pruned.
                 shutil.rmtree(into, ignore_errors=True)
-    if given and is_listed:
+    if given:
         raise UsageError(f"no checkpoint in {given} is from before the branch's first skip, first addition and end")
-    return given and _copy(given, into if given.is_dir() else into / given.name), None
+    return None, None
+
+
+def _is_in(listed: str, given: Path) -> bool:
+    return Path(listed).resolve().is_relative_to(given)
 
 
 def _copy(source: Path, target: Path) -> Path:
