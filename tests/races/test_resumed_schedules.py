@@ -67,3 +67,23 @@ def test_the_skip_of_a_cancellation_stands_though_its_attempt_stops_short(boot):
     job = resume_to(world, short.around_closing[1], step + 5)
     assert last_seen(job) == last_seen(world.replay(step + 5)) == 1
     assert actions(user) == [(plan.index, "applied", step)]
+
+
+@pytest.mark.parametrize("skipped", ["cancel", "write"])
+def test_a_dead_attempts_receipts_do_not_end_an_action_that_a_branch_has_put_back(boot, skipped):
+    """Agents give all their receipts again to a gateway that has started anew."""
+    world = boot(toy=Timed)
+    user = world.user("ann").ready()
+    step = world.job.step + 80
+    plan = widen_at(user, at_step=step)
+    run_to(world, step - 40)
+    wrong = done(user, lambda run: run.cancel(plan.index) if skipped == "cancel" else run["gate"].set(opening=0.5))
+    run_to(world, step + 5)
+    world.job.kill()
+    world.kill("gateway0")
+    assert not world._take_over([wrong.index], None)
+    world.start("gateway0")
+    world.run(3)
+    assert [status for _, status, _ in actions(user)] == ["scheduled"]
+    assert last_seen(resume_to(world, None, step + 5)) == 1
+    assert actions(user) == [(plan.index, "applied", step)]

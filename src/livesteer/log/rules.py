@@ -271,12 +271,19 @@ class Draft:
         state = self.state
         index = action.index
         known = self.actions.get(index) or state.actions.get(index)
-        if index > self.head or index in self.control.skipped or _same(known, action):
+        if index > self.head or index in self.control.skipped or _same(known, action) or self._is_undone(action):
             return
         if action.status != "scheduled":
             self.actions[index] = replace(action, revised=known is not None and known.step is not None)
         elif (known.step == action.step and action.revised) if known else index not in state.scheduled:
             self.actions[index] = Outcome(index, None, "scheduled", action=True)
+
+    def _is_undone(self, action: Outcome) -> bool:
+        """Whether it is a parent's report of something that this branch has changed."""
+        if not (it := self.control.branching) or self.control.attempt > it.attempt or action.step is None:
+            return False
+        is_later = it.changed_step is not None and action.step >= it.changed_step
+        return is_later or action.index in self.control.uncancelled
 
     def list_checkpoints(self, attempt: int, checkpoints: Sequence[Checkpoint]) -> None:
         self._fence(attempt)
