@@ -12,7 +12,7 @@ import signal
 import time
 from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Any, TextIO
 
 import click
 import numpy as np
@@ -66,7 +66,7 @@ class Abacus:
             load[shapes.owners(name, self.step, self._comm.size) != self._comm.rank] = 0
             self._comm.Allreduce(MPI.IN_PLACE, load)
 
-    def end_step(self, stops: bool, last: bool) -> bool:
+    def end_step(self, stops: bool, last: bool, trace: TextIO) -> bool:
         """In one call. True if any rank `stops`. It raises if the minima are not those of the state that was shown."""
 
         def propose() -> np.ndarray:
@@ -77,6 +77,7 @@ class Abacus:
             return values
 
         least, _ = self._steering.end_step(self.step, self.step * shapes.STEP_TIME, propose, last=last and stops)
+        print(self.step, self._steering.index, file=trace)  # Clients see the step, even if what follows hangs.
         self._comm.Allreduce(MPI.IN_PLACE, right := propose(), MPI.MIN)
         if not np.array_equal(least, right):
             raise AssertionError(f"step {self.step} has ended with {least}, and its state gives {right}")
@@ -190,8 +191,7 @@ def main(
             abacus.advance(step_s / stride, random.uniform(0, step_s / stride))
         step = abacus.step
         if one_call:
-            going = not abacus.end_step(bool(stops), last)
-            print(step, steering.index, file=trace)
+            going = not abacus.end_step(bool(stops), last, trace)
         else:
             if agree:
                 going = bool(steering.agree(not stops))
