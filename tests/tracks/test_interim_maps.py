@@ -222,3 +222,28 @@ def test_among_random_faults_a_map_is_the_one_that_was_due_or_an_error():
             assert found.step == step // 5 * 5 or found.ended or (is_resumed and found.step <= step)
             checked += 1
     assert checked > 50
+
+
+@pytest.mark.parametrize("shape", [Shape(toy=Sea), Shape(toy=MeetingSea, gateways=3, lane="boundary")])
+@pytest.mark.parametrize("keeping", [{"keep_every": 10}, {"keep_every_time": 1.0}])
+def test_a_new_connection_gets_a_map_of_which_its_gateway_has_yet_to_hear(shape, keeping):
+    with World(shape) as world:
+        _, first = begin(world, **keeping)
+        for turn, due in enumerate(range(start := (first // 10 + 2) * 10, start + 200, 20)):
+            user = world.user(f"user{turn}")
+            user.call(lambda run: run.objects())
+            world.until(lambda due=due: world.job.step > due, "the step has not come")
+            assert step_of(user, **({"at_step": due} if turn % 2 else {"at_time": due / 10 + 0.01})) == due
+
+
+def test_a_gateway_that_is_cut_off_from_the_nodes_does_not_vouch_for_later_steps():
+    with World(Shape(toy=Sea)) as world:
+        user, first = begin(world, keep_every=10)
+        reach(world, (held := (first // 10 + 2) * 10) + 1)
+        assert step_of(user, at_step=held) == held
+        for name in ("station0", "station1"):
+            world.kill(name)
+        reach(world, held + 40)
+        with pytest.raises(Incomplete, match="can't be reached"):
+            kept(user, at_step=held + 30)
+        assert step_of(user, at_step=held) == kept(user, at_step=held + 30, allow_partial=True).step == held

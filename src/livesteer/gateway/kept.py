@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.past.book import Placed
-from livesteer.gateway.past.service import Past
+from livesteer.gateway.past.service import TIME_MAX, Past
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks, arguments_of, deadline_of
@@ -17,6 +17,8 @@ from livesteer.model.coordinates import brief
 from livesteer.model.entries import RECORD, TRACK, Command
 from livesteer.model.errors import BadRequest, Incomplete, SteeringError, Unavailable
 from livesteer.model.params import offer
+from livesteer.past.owed import Reach
+from livesteer.past.store import STEP_MAX
 from livesteer.tracks.interim import has_maps, multiple_at, multiple_before
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account
@@ -36,6 +38,9 @@ class _Moment:
         return (
             f"time {self._time:g}" if self._time is not None else "now" if self._step is None else f"step {self._step}"
         )
+
+    def is_after(self, reach: Reach) -> bool:
+        return not self._time <= reach.time if self._time is not None else self._step is None or self._step > reach.step
 
     def includes(self, account: Account) -> bool:
         """A map by time counts as of the first multiple that it has reached."""
@@ -133,7 +138,7 @@ class KeptMaps:
     async def _as_of(self, caller: Caller, query: api.Query, track: Placed, moment: _Moment, deadline: float) -> Sheet:
         """The nodes are asked for their maps only if the store lacks the one that is due, and again a step later."""
         run_state, args = self._run_state, track.command.args
-        reach = await self._past.reach()
+        reach = await self._reach(track, moment, deadline)
         for tries_left in (2, 1, 0):
             sheet, later = await self._store.interim_around(track.index, moment.includes)
             reached = later.after if later else multiple_at(args, reach.step, reach.time)
@@ -141,7 +146,8 @@ class KeptMaps:
                 if (last.is_final or last.account.is_due(args)) and moment.includes(last.account):
                     return last
                 reached = last.account.after if last.is_final or last.account.is_paused else reached
-            if not (is_lost := moment.lacks_one(sheet.account if sheet else None, reached)) or not run_state.is_current:
+            is_lost = moment.lacks_one(sheet.account if sheet else None, reached)
+            if not (is_lost and run_state.is_current and run_state.heard):
                 break
             with contextlib.suppress(SteeringError):
                 if tries_left == 1 and not later:
@@ -155,6 +161,19 @@ class KeptMaps:
             raise Incomplete(f"{what} {_LOST}")
         cure = "" if has_maps(args) else "; only a track with keep_every or keep_every_time has any before its end"
         raise BadRequest(f"no map of the track {args['name']!r} is due by {moment}{cure}")
+
+    async def _reach(self, track: Placed, moment: _Moment, deadline: float) -> Reach:
+        """The gateway hears of steps up to a heartbeat late, so the nodes are asked if they hold a later one's map."""
+        run_state, reach = self._run_state, await self._past.reach()
+        if reach.has_ended or run_state.dead or not (run_state.is_current and moment.is_after(reach)):
+            return reach
+        if not run_state.heard:
+            return Reach(reach.attempt, STEP_MAX, TIME_MAX)
+        if has_maps(track.command.args):
+            key = run_state.attempt, track.index
+            step = max([it.step or -1 for it in await self._tracks.offers([]) if it.key[:2] == key], default=-1)
+            await self._tracks.until(lambda: (run_state.attempt, run_state.step) >= (key[0], step), deadline)
+        return await self._past.reach()
 
     async def _last(self, caller: Caller, query: api.Query, track: Placed, deadline: float) -> Sheet | None:
         """The track's final map, or that of the step at which the run stands. None while it is being added to."""

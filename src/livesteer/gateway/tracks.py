@@ -127,7 +127,7 @@ class Tracks:
         """Store the maps that ranks have left on their nodes, and ack those. It raises if another try may do more."""
         run_state, store = self._run_state, self._store
         async with self._storing:
-            offers, stored = await self._offers([]) if run_state.published else [], []
+            offers, stored = await self.offers([]) if run_state.published else [], []
             store.offered = [it for it in offers if it.step is None]
             for offer in store.offered:
                 version = version_of(offer.attempt, offer.order.closed_step or 0, True)
@@ -137,7 +137,7 @@ class Tracks:
                     await store.write(await self._offered(offer, snapshot.FINAL, deadline), version)
                 stored.append(offer.key)
             if stored:
-                await self._offers(stored)
+                await self.offers(stored)
                 store.offered = [it for it in store.offered if it.key not in stored]
             await self._store_interim([it for it in offers if it.step is not None])
 
@@ -150,7 +150,7 @@ class Tracks:
                 sheet = await self._offered(offer, snapshot.INTERIM, self._loop.time() + _OFFER_S)
                 await self._store.write_interim(sheet)
         if settled:
-            await self._offers([it.key for it in settled])
+            await self.offers([it.key for it in settled])
 
     async def _offered(self, offer: finals.Offer, reader: int, deadline: float) -> Sheet:
         sheet, _ = await self._collect(offer.order, offer.attempt, reader, offer.step, deadline, offer.size)
@@ -158,7 +158,7 @@ class Tracks:
             raise Unavailable(f"a node has not sent its share of the track {offer.order.name!r}")
         return await self._store.mended(sheet)
 
-    async def _offers(self, stored: list[finals.Key]) -> list[finals.Offer]:
+    async def offers(self, stored: list[finals.Key]) -> list[finals.Offer]:
         run_state, beyond = self._run_state, self._run_state.everyone.bit_length()
         offers, ranks = await self._tallies.ask_nodes(
             run_state.attempt, finals.OFFERS, {"stored": stored}, _BAND_S, True, beyond

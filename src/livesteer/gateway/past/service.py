@@ -41,7 +41,7 @@ _DRAIN_S = 1.0  # A read waits this long for steps that are on their way.
 _LOG_S = 0.5  # A read that can do without the log waits this long for it.
 _STALLED_S = 2.0
 _LAST_TURNS_S_MAX = 25.0
-_TIME_MAX = 1e100
+TIME_MAX = 1e100
 _NAMED_MAX = 5  # records in one problem
 
 
@@ -191,7 +191,7 @@ class Past:
         await self.run_position.load()
         reach = self.run_position.reach(self.collector.is_heard, self._finisher.answered)
         is_known = run_state.is_current or reach.has_ended or self.run_position.saw_the_end
-        return reach if is_known else Reach(reach.attempt, STEP_MAX, _TIME_MAX)
+        return reach if is_known else Reach(reach.attempt, STEP_MAX, TIME_MAX)
 
     async def newest_named(self, name: str) -> Monitor | None:
         """By the ranks' list or, with no ranks, by what this gateway has read of the log."""
