@@ -99,6 +99,8 @@ static PyMethodDef functions[] = {
     {"stream_owned", py_stream_owned, METH_VARARGS},
     {"table", py_table, METH_VARARGS},
     {"take_sigterm", py_take_sigterm, METH_NOARGS},
+    {"hold_sigterm", py_hold_sigterm, METH_NOARGS},
+    {"release_sigterm", py_release_sigterm, METH_NOARGS},
     {"tally_points", shielded_tally_points, METH_VARARGS},
     {"trace", shielded_trace, METH_VARARGS},
     {"uncover", py_uncover, METH_VARARGS},

@@ -1,13 +1,15 @@
 /* Lets a paused rank hear of SIGTERM, while the solver's own handler still gets it.
  *
- * Python's `signal` can't do that for a handler in C or Fortran, nor from a thread. A process that has no handler is
- * left as it is, so it still dies of the signal.
+ * Python's `signal` can't do that for a handler in C or Fortran, nor from a thread. A process that has no handler still
+ * dies of the signal, but a pause holds it back until the paused step has been kept.
  */
 #include "kernels.h"
 
 #include <signal.h>
+#include <unistd.h>
 
 #define WRAPPED_MAX 16
+#define HELD_S_MAX 30 /* A rank that hangs meanwhile is then ended by SIGALRM. */
 
 /* A handler that the solver installs later may call ours as the one before it. That call is for the next one down. */
 static struct sigaction wrapped[WRAPPED_MAX];
@@ -21,10 +23,39 @@ static void hear(int number, siginfo_t *info, void *context) {
     depth--;
 }
 
+static volatile sig_atomic_t holder, held;
+
+static void hold(int number) {
+    if (getpid() != holder) { /* A command has forked this process. */
+        signal(number, SIG_DFL);
+        raise(number);
+    } else if (!held) {
+        held = 1;
+        alarm(HELD_S_MAX);
+    }
+}
+
+/* Holds back a SIGTERM that would kill the process, and says whether one has come. */
+PyObject *py_hold_sigterm(PyObject *module, PyObject *unused) {
+    struct sigaction now;
+    if (!sigaction(SIGTERM, NULL, &now) && now.sa_handler == SIG_DFL) {
+        holder = getpid();
+        sigaction(SIGTERM, &(struct sigaction){.sa_handler = hold, .sa_flags = SA_RESTART}, NULL);
+    }
+    return PyBool_FromLong(held);
+}
+
+PyObject *py_release_sigterm(PyObject *module, PyObject *unused) {
+    struct sigaction now;
+    if (!sigaction(SIGTERM, NULL, &now) && now.sa_handler == hold) signal(SIGTERM, SIG_DFL);
+    if (__atomic_exchange_n(&held, 0, __ATOMIC_RELAXED)) kill(getpid(), SIGTERM);
+    Py_RETURN_NONE;
+}
+
 PyObject *py_watch_sigterm(PyObject *module, PyObject *unused) {
     struct sigaction now;
     if (sigaction(SIGTERM, NULL, &now) || now.sa_sigaction == hear) Py_RETURN_NONE;
-    if (now.sa_handler == SIG_DFL || now.sa_handler == SIG_IGN) Py_RETURN_NONE;
+    if (now.sa_handler == SIG_DFL || now.sa_handler == SIG_IGN || now.sa_handler == hold) Py_RETURN_NONE;
     int place = 0;
     while (place < count && wrapped[place].sa_handler != now.sa_handler) place++;
     if (place == WRAPPED_MAX) Py_RETURN_NONE;

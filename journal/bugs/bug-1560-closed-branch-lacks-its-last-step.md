@@ -1,21 +1,23 @@
 # Bug 1560: a closed branch lacks the step at which it stood
 
-State: open
+State: partly fixed
 
 A model found it, following the manual with a solver of its own.
 
 **How.** The solver has no handler for SIGTERM. A track has `keep_every=10`, and a branch runs with `until_step=30`. Inside the `with` block, `kept("peak", at_step=30)` gives that step's map.
-After the block, `livesteer.open` on the branch's folder raises `Incomplete` for the same call, its records have a gap at step 30, and no track has a final map. Leaving the block says nothing of this. It showed in three runs of three. No answer was wrong.
+After the block, `livesteer.open` on the branch's folder raised `Incomplete` for the same call, its records had a gap at step 30, and no track had a final map. No answer was wrong.
 
-**Cause.** Monitors take a paused step only once the run goes on, since a command may still change it. So gateways store no copy of a paused step. Leaving the block sends SIGTERM, and such a solver dies within the pause. Saltmarsh catches the signal, finishes the step and ends with `last=True`.
+**Cause.** Monitors take a paused step only once the run goes on, since a command may still change it. Leaving the block sends SIGTERM, and such a solver died within the pause. So did the BMI runner, whose handler exits.
 
-**Cure.** Save the maps inside the block. Or call `other.advance().wait()` before leaving it, which stored that step's map and row in two runs of two. A track with no `keep_every` still has no final map.
+**Fix.** While a rank stands, it holds back a SIGTERM that would kill it, and says so in its next vote. All ranks then make that step the last, publish it, close, and die of the signal. This holds for any pause.
+The handler sets an alarm of 30 s, so that a rank which hangs still ends. If the BMI runner gets the signal within `end_step`, it makes its next step the last.
 
-**Options.**
-
-| Option | What stands in its way |
+| Rejected | Why |
 |---|---|
 | Advance by one step before the signal | It logs a command that nobody sent, and a solver that catches the signal then goes two steps past the end. It gives no final map |
-| Store the paused step's maps | Copies are versioned by step, so that copy would keep out the finished step's. It needs a version of its own, which mending after a resume must pass over |
+| Store the paused step's maps | Copies are versioned by step, so that copy would keep out the finished step's. It gives no rows |
+| Hold the signal back from the solver's own handler too | Nothing tells a handler that exits from one that asks for a checkpoint. Closing the run would break the second kind, and the alarm could kill it while it saves |
 
-**Test.** It has none yet.
+**What is left.** A handler that exits at once still ends the solver within the pause, and loses that step.
+
+**Tests.** `tests/system/test_closed_branches.py`, and `test_a_closed_branch_keeps_the_step_at_which_it_stood` in `tests/bmi/test_command.py`.

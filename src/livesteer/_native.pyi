@@ -144,6 +144,10 @@ def watch_sigterm() -> None:
     """Note each SIGTERM on its way to the solver's handler, if that has one."""
 
 def take_sigterm() -> bool: ...
+def hold_sigterm() -> bool:
+    """Hold back a SIGTERM for which there is no handler, until `release_sigterm`. True once one has come."""
+
+def release_sigterm() -> None: ...
 def guard_forks(ranges: _Buffer, /) -> object:
     """While the result lives, a forked child gets copies of the memory in this table of addresses and sizes."""
 

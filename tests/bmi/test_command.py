@@ -293,3 +293,13 @@ def test_a_branch_goes_past_the_stop_that_ended_its_parent(tmp_path):
         [sys.executable, "-m", "livesteer.bmi", ZOO, tmp_path / "zoo"]
     ) as other:
         assert (other.status().step, other.history()[-1].outcome.status) == (end, "skipped")
+
+
+def test_a_closed_branch_keeps_the_step_at_which_it_stood(tmp_path):
+    model = ["landlab.bmi.components:OverlandFlowBMI", ROOT / "examples/landlab/storm.yaml"]
+    with steered(tmp_path, *model) as run:
+        end = run["grid0"].track("peak", "surface_water__depth", shape=(4, 6)).wait().step + 5
+        what_if = run.branch(tmp_path / "back", until_step=end)
+    what_if.start([sys.executable, "-m", "livesteer.bmi", *model], timeout=60).close()
+    with livesteer.open(tmp_path / "back") as ended:
+        assert ended["grid0"].kept("peak").step == end + 1

@@ -159,7 +159,7 @@ def installed(world: World) -> Iterator[None]:
         patch("livesteer.wire.link.exchange", exchange),
         # A paused rank may sleep. It does so for longer here, which keeps a trial quick.
         patch.multiple("livesteer.rank.commands.pauses", sleep=lambda _: world.scheduler.running.sleep(0.04), _POLLS=0),
-        patch.multiple("livesteer._native", watch_sigterm=lambda: None, take_sigterm=bool),
+        patch.multiple("livesteer._native", watch_sigterm=lambda: None, take_sigterm=bool, hold_sigterm=bool),
         # This watchdog runs in real time, and a killed rank would leave it to end the whole test process.
         patch("livesteer.rank.collectives.failures.Failures.watch", lambda *_: None),
         patch.multiple("livesteer.wire.secure", listen=_listen, connect=_connect),

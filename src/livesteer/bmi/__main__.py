@@ -41,6 +41,18 @@ def _updates_of_run(given: int | None, attempt: int) -> int:
     return kept or given or 1
 
 
+class Sigterm:
+    """Its handler exits, so that the model closes its files. Within `end_step` that would lose a paused step."""
+
+    def __init__(self) -> None:
+        self.may_wait = self.is_waiting = False  # One that waits makes the next step the last.
+
+    def handle(self, number: int, _: object) -> None:
+        if self.is_waiting or not self.may_wait:
+            sys.exit(128 + number)
+        self.is_waiting = True
+
+
 def steer(
     model: Any,
     until: float | None,
@@ -48,12 +60,13 @@ def steer(
     pace: float | None,
     crs: str | None,
     resume: bytes | None = None,
+    sigterm: Sigterm | None = None,
 ) -> None:
     """Run a model that has been initialised, or loaded with the steering state `resume`, to its end."""
     clock = Clock(model, float(optional(model, "get_end_time", math.inf)) if until is None else until)
     if clock.is_over:
         raise UsageError(f"the model starts at {clock.now} and ends at {clock.end}; give a later --until")
-    say = partial(click.echo, err=True)
+    say, sigterm = partial(click.echo, err=True), sigterm or Sigterm()
     with attach(resume=resume) as steering:
         updates = _updates_of_run(updates, steering.attempt)
         stops = steering.parameters("job").request(lambda target: None, name="stop", effects=("stop",))
@@ -81,14 +94,15 @@ def steer(
                 clock.advance()
                 if clock.is_over:
                     break
-            if pace:
+            if pace and not sigterm.is_waiting:
                 time.sleep(max(began + pace - time.monotonic(), 0.0))
             if step == first:  # Some models give their variables their sizes only now.
                 scalars = declare(steering, model, say, crs=crs, time_unit=unit_from(model, "get_time_units"))
-            is_last = clock.is_over or bool(stops)
+            is_last, sigterm.may_wait = clock.is_over or bool(stops) or sigterm.is_waiting, True
             with suppress(ModelRefused):  # That command has failed, and the run goes on.
                 if CHECKPOINT in steering.end_step(step, clock.now, finish, last=is_last)[1]:
                     _save(steering, model, updates)
+            sigterm.may_wait = False
             if clock.is_over and not math.isclose(clock.now, clock.end):
                 say(f"the model has stopped at {clock.now:.15g}, since it can't be updated to {clock.end:.15g}")
             if is_last:
@@ -122,9 +136,11 @@ def main(model: str, config: str, **options: Any) -> None:
         options |= {"updates": saved.updates, "resume": saved.steering}
     else:
         initialize(config)
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so that the model closes its files
+    signal.signal(signal.SIGTERM, (sigterm := Sigterm()).handle)
     try:
-        steer(made, **options)
+        steer(made, **options, sigterm=sigterm)
+        if sigterm.is_waiting:
+            sys.exit(128 + signal.SIGTERM)
     except UsageError as error:
         raise click.ClickException(str(error)) from error
     finally:

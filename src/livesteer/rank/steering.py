@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import math
 import os
+import signal
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -14,6 +15,7 @@ from weakref import ref
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer import _native
 from livesteer.budget import clock
 from livesteer.frames.folder import sweep
 from livesteer.frames.writer import FrameWriter
@@ -357,6 +359,8 @@ class Steering:
             raise UsageError(f"publish({step}) must follow apply({step})")
         self._time = time if type(time) is float else model_time(time)
         self._boundary.publish(self.step, self._time)
+        if self._boundary.is_terminated:
+            self._die_of_sigterm()
 
     def checkpoint(self, *, together: bool = False) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `publish` or `close`. Save rank 0's.
@@ -414,11 +418,13 @@ class Steering:
         self.step = step
 
     def _apply(self, last: bool) -> frozenset[str]:
-        time = self._commands.timeline.time
+        boundary, time = self._boundary, self._commands.timeline.time
         if not last:
-            return self._boundary.apply(self.step, time)
+            effects = boundary.apply(self.step, time)
+            if not boundary.is_terminated:
+                return effects
         self._commands.move(END)
-        if not self._boundary.apply_last(self.step, time):
+        if not (boundary.apply_last(self.step, time) if last else boundary.make_last(self.step)):
             return self._go_on_unkept()
         with self._publisher.bindings:
             return self._commands.apply_rest()
@@ -431,7 +437,7 @@ class Steering:
     def _closed(self) -> bool:
         return self._commands.phase is CLOSED
 
-    def _end(self) -> None:
+    def _end(self, meets: bool = False) -> None:
         if self._closed or self._is_in_a_fork():
             return
         self._commands.move(CLOSE)
@@ -442,10 +448,20 @@ class Steering:
         self._publisher.close()
         if self._writer:
             self._writer.close()
+        if meets:  # mpiexec may kill the other ranks as soon as one has died.
+            anywhere(self._comm, True)
         release(self._comm)
         self._commands.failures.raise_held()
         if self._unsaved and not self._ledger.pending:
             self._unsaved.check(self.step)
+
+    def _die_of_sigterm(self) -> None:
+        """One came in a pause, and has been held back so that the paused step could be kept as the last. Collective."""
+        try:
+            self._end(meets=True)
+        finally:
+            _native.release_sigterm()
+            os.kill(self._pid, signal.SIGTERM)  # It may have come only to another rank.
 
     def _go_on_unkept(self) -> frozenset[str]:
         if self._comm.rank == 0:

@@ -27,6 +27,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer import _native
 from livesteer.budget import clock
 from livesteer.budget.extra_work import ExtraWork
 from livesteer.budget.monitors import MonitorsPace
@@ -69,7 +70,7 @@ class Boundary:
         *("_agreed", "_attempt", "_bindings", "_comm", "_commanding", "_commands", "_duties", "_effects", "_first_s"),
         *("_effects_s", "_is_full", "_ledger", "_may_fall_due", "_objects", "_proposed_words", "_publisher"),
         *("_reduces", "_rhythm", "_sensor", "_settled", "_situation", "_skips", "_untimed", "_voted", "_voter"),
-        *("accounts", "before_paused_frame", "looking", "presenter"),
+        *("accounts", "before_paused_frame", "is_terminated", "looking", "presenter"),
     )
 
     def __init__(
@@ -108,6 +109,7 @@ class Boundary:
         )
         self.looking = Looking(self._bindings.refreshed)
         self.before_paused_frame: Callable[[], object] = bool  # A pause has no other place to update parameters.
+        self.is_terminated = False  # True if a rank with no handler for SIGTERM has had one in a pause.
 
         # The solver's reductions.
         self._agreed = False  # True if it has had one since the last `apply`.
@@ -281,9 +283,13 @@ class Boundary:
         False if the objects may be stale (looking.py). This is then no last boundary.
         """
         freshness = self.looking.vote(self._objects.own)
+        self.apply(step, time, last=True)
+        return self.make_last(step, freshness)
+
+    def make_last(self, step: int, freshness: float = NOT_ASKED) -> bool:
+        """The part of `apply_last` that follows `apply`. Collective."""
         node = self.presenter.node
         vote = parting.LAST + int(step)
-        self.apply(step, time, last=True)
         self.update_objects()
         with parting.watched(vote, lambda: node is not None and node.ints[PASSED] > step):
             if self._part(vote, freshness) not in (REFRESHED, NOT_ASKED):
@@ -566,13 +572,15 @@ class Boundary:
         with self._unaccounted():
             try:
                 while pauses.paused:
+                    is_terminated = _native.hold_sigterm()
                     if changed:
                         (proposal.ask if proposal else self.before_paused_frame)()
                     if changed or voter.asked:
                         self.presenter.show_paused(step, time, changed)
                     pauses.nap()
                     stays = 0.0 if self._commands.failures.is_exit else pauses.vote()
-                    pauses.paused = voter.vote_paused(stays, step, pauses.reduce) > 0
+                    stays = voter.vote_paused(-1.0 if is_terminated else stays, step, pauses.reduce)
+                    pauses.paused, self.is_terminated = stays > 0, stays < 0
                     if changed := pauses.paused and voter.ballot.frontier > self._ledger.applied:
                         effects = self._apply_commands(voter.ballot.frontier)
             finally:
@@ -580,6 +588,8 @@ class Boundary:
                 self._voted = False
                 self._may_fall_due = True
                 self.presenter.end_pause()
+                if not self.is_terminated:
+                    _native.release_sigterm()
         self._commands.raise_held()
         return effects | self._commands.take_effects()
 

@@ -188,16 +188,16 @@ class CheckedSteering(Steering):
                 self._findings.hint(Contract.REQUESTS_TAKEN, f"{owner.key} {name}", evidence)
         return super().checkpoint(together=together)
 
-    def _end(self) -> None:
+    def _end(self, meets: bool = False) -> None:
         if not self._is_checking():
-            super()._end()
+            super()._end(meets)
             return
         findings = self._findings
         findings.meet("close")
         lacks_last = self._begun and not self._commands.is_ending
         error = sys.exception()  # If a `finally` is closing the run, its error must not be hidden.
         is_failing = error is not None and not (isinstance(error, SystemExit) and not error.code)
-        super()._end()
+        super()._end(meets)
         if lacks_last and not is_failing:
             raise UsageError(findings.describe(Contract.LAST_STEP, f"close follows step {self.step} with no last"))
         if self._comm.rank == 0 and not lacks_last:
