@@ -231,3 +231,23 @@ def test_one_from_three_gateways_over_tls_has_the_large_arrays_and_every_record(
             ours, theirs = other.series("sea"), run.series("sea", until_step=written.step + 1)
     assert what_if.checkpoint_step == saved.step and ours.steps.tolist() == list(range(first, written.step + 2))
     assert np.array_equal(ours.values, theirs.values)
+
+
+def test_the_large_arrays_of_additions_are_checked_and_never_reach_the_parent(parent, tmp_path):
+    cluster, run, _, _, end, _ = parent
+    times = np.arange(100_000.0)
+    wind = end, ("breach", "follow", {"parameter": "wind", "times": times, "values": 2 + times / 100_000})
+
+    def bed(value):
+        return end, ("water", "write", {"field": "bed", "value": np.full((400, 400), value)})
+
+    for value, complaint in ((np.nan, "must be finite"), (1e30, "bed")):
+        with pytest.raises(livesteer.BadRequest, match=complaint):
+            run.branch(tmp_path / "bad", add=[wind, bed(value)])
+    what_if = run.branch(tmp_path / "large", add=[wind, bed(3.0)], until_step=end)
+    assert not list(cluster.folder.rglob("[0-9a-f]" * 64)) and not (tmp_path / "bad").exists()
+    with what_if.start(SALTMARSH, timeout=TIMEOUT_S) as other:
+        assert other["water"].max("bed").value == 3
+        other.advance().wait()
+        wait_until(lambda: other.status().step == end + 1)
+        assert other["breach"].values().value["wind"] == pytest.approx(2 + other.status().time / 100_000, abs=1e-9)

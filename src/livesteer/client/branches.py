@@ -14,13 +14,16 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer.client import arguments, compound, forcing, past, tracks
 from livesteer.client.session import Session, seconds
 from livesteer.model.coordinates import brief
-from livesteer.model.entries import ADDITIONS_MAX, ALARM, DEFINE, FOLLOW, RECORD, TRACK, Command
+from livesteer.model.entries import ADDITIONS_MAX, ALARM, DEFINE, FOLLOW, RECORD, TRACK, Blob, Command
 from livesteer.model.errors import BadRequest, Unavailable
-from livesteer.wire import api, codec, secure
+from livesteer.model.series import COLUMNS
+from livesteer.model.spec import ObjectSpec
+from livesteer.wire import api, blobs, codec, secure
 
 _FORM = 'give each addition as (step, (object, command, arguments)), such as (150, ("breach", "set", {"inflow": 0}))'
 _SKIP_MAX = 1 << 16
@@ -43,8 +46,6 @@ def checked(skip: Any, until_step: Any, until_time: Any) -> dict[str, Any]:
 
 async def additions(run: Any, add: Any, timeout: float | None) -> tuple[list[Command], dict[str, bytes]]:
     """As a gateway has checked them, and their large arrays by digest. `run` is the asyncio client's."""
-    from livesteer.client.bulk.calls import upload
-
     if not isinstance(add, Iterable) or isinstance(add, str | Mapping):
         raise BadRequest(f"add takes a list; {_FORM}")
     if len(items := list(islice(add, ADDITIONS_MAX + 1))) > ADDITIONS_MAX:
@@ -52,15 +53,46 @@ async def additions(run: Any, add: Any, timeout: float | None) -> tuple[list[Com
     if not items:
         return [], {}
     await run.objects(timeout)
-    asked, arrays = [], dict[str, bytes]()
-    for step, call in [_read(run, it) for it in items]:
-        large = {name: np.array(call.args.pop(name), order="C") for name in arguments.bulky(call.args)}
-        uploads = await upload(run.session, large, max(seconds(timeout, run.timeout), _COPYING_S)) if large else []
-        arrays |= {it.digest: large[it.param].astype(it.dtype).tobytes() for it in uploads}
-        call = msgspec.structs.replace(call, args=codec.decode(arguments.encoded(call.args)))
-        asked.append(api.Addition(step, call, uploads))
-    answer = await run.session.request(api.CheckAdditions(0, asked), seconds(timeout, run.timeout))
-    return answer.commands, arrays
+    parted = [_parted(*_read(run, it)) for it in items]
+    answer = await run.session.request(api.CheckAdditions(0, [it for it, _ in parted]), seconds(timeout, run.timeout))
+    made, arrays = list[Command](), dict[str, bytes]()
+    for command, (asked, large) in zip(answer.commands, parted, strict=True):
+        try:
+            made.append(_with_arrays(command, run[asked.call.object].spec if command.key else None, large))
+        except BadRequest as error:
+            raise BadRequest(f"addition {len(made) + 1} of {len(items)}: {error}") from None
+        arrays |= {blob.digest: data for blob, data in large.items()}
+    return made, arrays
+
+
+def _parted(step: int, call: api.Call) -> tuple[api.Addition, dict[Blob, bytes]]:
+    """Large arrays are never sent, as the parent would store them. A long series is checked there by its two ends."""
+    args, names = dict(call.args), arguments.bulky(call.args)
+    is_series = bool(names) and not call.object and call.command == FOLLOW
+    large = {}
+    for name in COLUMNS if is_series else names:
+        if (array := args.pop(name)).dtype.kind not in "biuf" or array.dtype.itemsize > 8:
+            raise BadRequest(f"{name} must be an array of numbers of up to 64 bits, not {array.dtype}")
+        blob, data = blobs.describe(name, array)
+        large[blob] = bytes(data)
+        args |= {name: array[[0, -1]]} if is_series else {}
+    call = replace(call, args=codec.decode(arguments.encoded(args)))
+    return api.Addition(step, call, [] if is_series else list(large)), large
+
+
+def _with_arrays(command: Command, spec: ObjectSpec | None, large: dict[Blob, bytes]) -> Command:
+    """Does what the gateway would have done with them. `spec` is that of the command's object, if it has one."""
+    from livesteer.commands import check_blob  # Few clients need it, and all should start quickly.
+
+    if large and not spec:
+        times, values = large
+        return replace(command, args={"until": command.args["times"][-1]}, blob=times, more_blobs=(values,))
+    for blob, data in large.items():
+        assert spec
+        flat = np.frombuffer(data, blob.dtype)
+        is_rising = bool((flat[:-1] < flat[1:]).all())
+        check_blob(spec, command.name, command.args, blob.param, flat.reshape(blob.shape), is_rising)
+    return command
 
 
 def fetch_backup(session: Session, path: Path) -> None:

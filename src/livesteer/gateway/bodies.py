@@ -60,6 +60,7 @@ _PAUSING: dict[str, Any] = {PAUSE: api.Pause, ADVANCE: api.Advance, PROCEED: api
 class BodyEncoder:
     def __init__(self, log: CommandLog, run_state: RunState, blobs: BlobStore, bills: CommandBills) -> None:
         self._log, self._run_state, self._blobs, self._bills = log, run_state, blobs, bills
+        self._has_arrays = True  # Those of additions stay with their client, which checks their values itself.
 
     def make(self, user: str, request: api.Submit) -> tuple[Command, bytes]:
         if self._log.sealed:
@@ -89,6 +90,7 @@ class BodyEncoder:
         made: list[Command] = []
         encoder, run_state = copy(self), copy(self._run_state)
         encoder._run_state, run_state.budget = run_state, lambda: math.inf
+        encoder._has_arrays = False
         definitions = {it.name: it for it in run_state.monitors.of(DEFINE)}
         run_state.monitors = Monitors(definitions)
         run_state.monitors_after = lambda _: [(0, it) for it in made if not it.key and it.name in MONITOR_KINDS]
@@ -145,7 +147,7 @@ class BodyEncoder:
             spec = with_definitions(spec, self._run_state.expected_monitors().of(DEFINE))
         args = with_regions_placed(spec, call.command, call.args, self._run_state.specs.values())
         args, effects = commands.prepare(spec, call.command, args, uploads)
-        for blob in uploads:
+        for blob in uploads if self._has_arrays else ():
             self._blobs.vouch(spec, call.command, args, blob)
         declared = spec.commands[call.command]
         traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "builtin": declared.builtin}

@@ -30,6 +30,13 @@ _RETRY_S_MIN, _RETRY_S_MAX = 0.1, 2.0
 _DTYPE = re.compile(r"[<|](b1|[iu][1248]|f[248])")
 
 
+def describe(param: str, array: np.ndarray) -> tuple[Blob, memoryview]:
+    """The blob that an array of numbers makes, and its bytes."""
+    array = np.ascontiguousarray(array, array.dtype.newbyteorder("<"))
+    data = bulk.raw(array)
+    return Blob(param, hashlib.sha256(data).hexdigest(), array.dtype.str, array.shape), data
+
+
 def load_of(uploads: list[Blob]) -> int:
     """The work of fetching them, as bytes. Each has a connection of its own."""
     return sum([size_of(blob) + _CONNECTION_LOAD for blob in uploads])

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import hashlib
 import socket
 import threading
 from collections.abc import Callable
@@ -83,9 +82,7 @@ class Remote:
 
     def upload(self, param: str, array: np.ndarray, timeout_s: float) -> Blob:
         """Returns once the array is synced on a majority of gateways."""
-        array = np.ascontiguousarray(array, array.dtype.newbyteorder("<"))
-        data = bulk.raw(array)
-        blob = Blob(param, hashlib.sha256(data).hexdigest(), array.dtype.str, array.shape)
+        blob, data = blobs.describe(param, array)
 
         def send(turn: int, left_s: float) -> None:
             deadline = monotonic() + left_s
