@@ -54,13 +54,18 @@ def test_a_clusters_branch_keeps_its_own_identity_through_a_backup_and_another_b
     assert job.state()["level"] == 4321060
 
     (site.home / "bytes").write_bytes(bytes.fromhex(json.loads((site.home / "first.json").read_text())["steering"]))
+    (site.home / "empty").touch()
+    (site.home / "hollow/step20").mkdir(parents=True)
     for options, complaint in (
+        (["--checkpoint", "empty"], "holds no data"),
+        (["--checkpoint", "hollow"], "holds no data"),
         (["--checkpoint", "bytes", "--skip", 2], "has applied command 2"),
         (["--skip", 5], "the log holds 4 commands"),
         (["--skip", "two"], "must list commands' indices"),
     ):
         code, said = site.call("livesteer", "branch", "one", "--dir", parent, *options)
         assert code == 2 and complaint in said and not (site.home / "one").exists()
+    assert "has not been checked" in site.must("livesteer", "branch", "own", "-d", parent, "--checkpoint", "first.json")
     assert "is not empty" in site.call("livesteer", "branch", parent, "--dir", parent)[1]
 
     site.must("livesteer", "branch", "one", "--dir", parent, "--skip", tickets[1].index)

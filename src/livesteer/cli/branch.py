@@ -79,6 +79,8 @@ def branch(new_dir: Path, target: str | None, token_file: Path | None, ca: Path 
     click.echo(
         f"Run {made.run_id} is in {new_dir}. Its solver is to start from {made.checkpoint or 'the beginning'}{of_step}."
     )
+    if made.checkpoint and made.checkpoint_step is None:
+        click.echo("That copy has not been checked, since only the solver can read it. `attach` checks that it fits.")
     if not (new_dir / HOSTS).exists():
         click.echo(f"Start it with `livesteer run {place} -- SOLVER`, or a demo's with `livesteer demo {place}`")
     else:

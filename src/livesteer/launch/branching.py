@@ -14,6 +14,7 @@ import sqlite3
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -76,6 +77,8 @@ def from_folder(
     old = load_cluster(parent)
     if checkpoint and folder.is_relative_to(checkpoint):
         raise UsageError(f"{folder} is inside the checkpoint, which is to be copied there; name another folder")
+    if checkpoint and not any(map(_has_data, chain([checkpoint], checkpoint.rglob("*")))):
+        raise UsageError(f"{checkpoint} holds no data, so it is no checkpoint; name the file or folder of one")
     with _filling(folder), ExitStack() as stack:
         if wish.takes_over:
             stack.enter_context(_replacing(parent, old, folder))
@@ -195,6 +198,12 @@ def _copy_checkpoint(
     if given:
         raise UsageError(f"no checkpoint in {given} is from before the branch's first skip, first addition and end")
     return None, None
+
+
+def _has_data(path: Path) -> bool:
+    with suppress(FileNotFoundError):  # A live solver prunes its checkpoints.
+        return path.is_file() and path.stat().st_size > 0
+    return False
 
 
 def _is_in(listed: str, given: Path) -> bool:
