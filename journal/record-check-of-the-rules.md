@@ -43,3 +43,21 @@ The checker still held that no rejection ever applies. The seed had passed until
 
 `check_rejections` in `tests/simulator/forks.py` now allows that one case: a `cancel`, marked as revised, that follows a skipped `cancel` of the same schedule.
 It also demands the converse, which nothing had checked there: a `cancel` may stay `rejected` only if its action had ended by then. With the rule taken out of the ranks, it reports "stale rejection".
+
+## A closing's rejection stands
+
+Seed 87 of the one-call programs found a rejected `cancel` of step 17 applied at step 18. `close()` had rejected it, a branch skipped the `cancel` before it, and started from the checkpoint of step 17.
+An attempt passes a closing's rejection in that step's `apply`, or in the next if it starts from that step's checkpoint. So the result of trying it anew depended on the checkpoint.
+With the action due at the next step, the branch ran it and kept the rejection, while its replay cancelled it: a gate ended at 5 in one and at 0 in the other.
+
+| Option, weighed on paper | Verdict |
+|---|---|
+| Let the step move, and teach the checker | No. The replay would still differ |
+| Apply it first at the next boundary, with its old step | No. The branch's own checkpoint would lack a command of its step |
+| Refuse that checkpoint | No. A start from it is the cure that a closing's message names |
+| Never try a closing's rejection anew | Chosen. It concerns only what arrives after the last `apply`, and the user can skip the schedule itself |
+
+`check_rejections` still calls such a rejection stale. No seed of the forks has been seen to reach one.
+
+Seed 30 found a second fault. A branch skipped a duplicate `cancel` that had yet to apply, and the log took that for the end of the cancellation, though the first `cancel` stood.
+It listed the action as scheduled, and refused the branch's own checkpoints. Only the first `cancel` of a schedule that has applied, or may yet, counts now.

@@ -12,8 +12,8 @@ from tests.past.ponds import DEPTH, Pond, reach
 from tests.past.ponds import resume as resume_pond
 from tests.races.support import steer
 from tests.races.test_plans_and_pauses import Tidal
-from tests.races.test_resumes import resume_to, saved
-from tests.races.test_schedules import done
+from tests.races.test_resumes import Lingering, close_with, last_seen, resume_to, saved
+from tests.races.test_schedules import done, run_to
 from tests.simulator.forks import check_rejections
 from tests.simulator.loop import Violation
 
@@ -66,6 +66,41 @@ def test_a_second_cancel_stops_the_action_if_the_first_is_skipped(boot):
     world.job.kill()
     job = resume_to(world, None, due + 3, skip=(2,), revise=(3,))
     assert (job.step, tide(job), saved(user)[2].status) == (due + 3, 0, "applied")
+
+
+@pytest.mark.parametrize("start", ["beginning", "before close"])
+@pytest.mark.parametrize("due_in", [1, 3])
+def test_a_rejection_by_close_stands_from_any_checkpoint_and_in_a_replay(boot, monkeypatch, start, due_in):
+    """A branch from that step's checkpoint could try it only a step later than a replay would."""
+    world = boot(toy=Lingering)
+    user = world.user("ann").ready()
+
+    last = world.job.step + 30
+    done(user, lambda run: run.schedule("gate", "widen", {"by": 5}, at_step=last + due_in))
+    world.job.last_step = last
+    monkeypatch.setattr(world.job, "end", lambda: None)
+    _, before, _ = close_with(world, lambda: [user.call(lambda run: run.cancel(1)) for _ in range(2)])
+    told = saved(user)[2]
+    assert (told.status, told.step, told.closing) == ("rejected", last, True)
+    job = resume_to(world, before if start == "before close" else None, last + 5, skip=(2,))
+    assert last_seen(job) == last_seen(world.replay(last + 5))
+    assert saved(user)[2] == told
+
+
+def test_to_skip_a_second_cancel_that_had_yet_to_apply_leaves_the_action_cancelled(boot):
+    world = boot(toy=Tidal, checkpoint_every=5)
+    user = world.user("ann").ready()
+    due = world.job.step + 200
+    done(user, lambda run: run.schedule("sea", "set", {"tide": 5.0}, at_step=due))
+    cancelled = done(user, lambda run: run.cancel(1))
+    run_to(world, cancelled.step + 10)
+    world.job.kill()
+    checkpoint = world.job.checkpoints[-1]
+    second = user.call(lambda run: run.cancel(1))
+    job = resume_to(world, checkpoint, due + 3, skip=(second.index,))
+    assert not job.refusal and (job.step, tide(job)) == (due + 3, 0)
+    records = user.call(lambda run: run.history())
+    assert [it.outcome.status for it in records] == ["applied", "cancelled", "applied", "skipped"]
 
 
 def two_users_cancel_at_once(boot, skip):

@@ -203,8 +203,10 @@ def leave_out(draft: Draft, past: Past, skip: set[int], added: float = math.inf)
     by_any = min([by_people, _first_changed(past, skip), *orphans])
     retested |= {at for at, it in firings.items() if it.args["step"] >= (by_people if at in skip else by_any)}
 
-    cancels = [it for it in skip if not commands[it - 1].key and commands[it - 1].name == CANCEL]
-    uncancelled = {commands[it - 1].args["index"]: it for it in cancels if _may_apply(past.as_run(it))}
+    cancels = [at for at, it in enumerate(commands, 1) if not it.key and it.name == CANCEL]
+    cancels = [it for it in cancels if it not in control.skipped and _may_apply(past.as_run(it))]
+    firsts = {commands[it - 1].args["index"]: it for it in cancels[::-1]}  # A later one would find nothing to cancel.
+    uncancelled = {schedule: it for schedule, it in firsts.items() if it in skip}
     changed, changes = min(added, _first_changed(past, skip | retested)), control.changes
     if changed < math.inf:
         changes = *[it for it in changes if it[1] < changed], (draft.head, int(changed))

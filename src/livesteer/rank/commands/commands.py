@@ -852,8 +852,11 @@ class Commands:
         return result
 
     def _would_apply(self, command: Command, rejection: Outcome) -> bool:
-        """Whether it was rejected for what other entries had left in force, and a skip has since changed that."""
-        if command.key or not 0 < self._repeats.retried_after < rejection.index:
+        """Whether it was rejected for what other entries had left in force, and a skip has since changed that.
+
+        A closing's rejection stands: an attempt passes it at its step or at the next, depending on the checkpoint.
+        """
+        if command.key or rejection.closing or not 0 < self._repeats.retried_after < rejection.index:
             return False
         if command.name == CANCEL:
             return command.args["index"] in self._plans.running.keys() | self._schedules.waiting.keys()
