@@ -16,6 +16,7 @@ from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Verdicts
 from livesteer.rank.log.ending import Sealer
 from livesteer.rank.log.repeats import Repeats
+from tests.past import test_branches
 from tests.simulator.program_trial import run_program_trial
 from tests.simulator.trial import Result
 
@@ -64,6 +65,7 @@ def watch_calls(monkeypatch: pytest.MonkeyPatch, module: ModuleType) -> set[str]
 
 FRUITFUL = (191, *range(65, 97))  # These are tried early, since they reach the rarest branches.
 ONE_CALL_ONLY = {"Plans.set_early", "Plans.put_back_early", "Plans.note_early", "Plans._assign"}
+BRANCH_END_ONLY = {"Pauses.head_for", "Pauses.has_budget"}  # No program here has a branch with an end.
 
 
 def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_branches(monkeypatch):
@@ -72,7 +74,7 @@ def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_bran
     for result in map(trial, dict.fromkeys([*range(SEEDS_MIN + 1), *FRUITFUL, *range(SEEDS_MAX)])):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
         marks |= result.marks
-        missing = (RARE - marks).union(*unreached) - ONE_CALL_ONLY
+        missing = (RARE - marks).union(*unreached) - ONE_CALL_ONLY - BRANCH_END_ONLY
         if result.seed >= SEEDS_MIN and not missing:
             break
     assert not missing
@@ -102,6 +104,13 @@ def test_solvers_that_end_a_step_in_one_call_reach_the_code_that_only_they_use(m
         if not unreached & ONE_CALL_ONLY:
             break
     assert not unreached & ONE_CALL_ONLY
+
+
+def test_a_branch_with_an_end_reaches_the_code_that_only_it_uses(monkeypatch):
+    unreached = watch_calls(monkeypatch, pauses)
+    assert unreached >= BRANCH_END_ONLY
+    test_branches.test_no_monitor_yields_to_the_budget_before_the_end()
+    assert not unreached & BRANCH_END_ONLY
 
 
 ONE_CALL_BUGS = {
