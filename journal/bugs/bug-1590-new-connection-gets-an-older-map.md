@@ -13,4 +13,4 @@ Waiting for the asked step was rejected, since a time far ahead is the way to as
 
 **What is left.** A map that found no room on any node is known to be lost only once the gateway has heard of its step.
 
-**Tests.** The last two in `tests/tracks/test_interim_maps.py`.
+**Tests.** In `tests/tracks/test_interim_maps.py`, the new connection's and the cut-off gateway's.

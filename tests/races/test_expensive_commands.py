@@ -230,6 +230,28 @@ def test_a_loop_that_fills_a_dead_runs_allowance_leaves_others_a_command_each(bo
     assert all(counts[:10]) and not counts[-1], counts
 
 
+def test_commands_that_have_applied_do_not_use_up_a_dead_runs_allowance(boot):
+    async def loop(user):
+        while True:
+            with suppress(livesteer.SteeringError):
+                await user.run["knobs"].compute(timeout=1)
+
+    world = boot(toy=Toiling, **SMALL)
+    idle, *busy = [world.user(f"user{number}").ready() for number in range(12)]
+    world.run(1)
+    assert applied(busy[0], "compute") and applied(busy[0], "compute")
+    loops = [it.process.create_task(loop(it)) for it in busy]
+    world.run(3)
+    for it in loops:
+        it.cancel()
+    world.run(0.5)
+    world.job.kill()
+    world.run(3)
+    status = idle.call(lambda run: run.status())
+    assert (status.state, status.applied) == ("dead", status.logged)
+    assert idle.call(lambda run: run["knobs"].set(gain=2)).index
+
+
 def test_the_solvers_own_output_is_not_charged_to_commands_that_fall_on_it(boot):
     world = boot(toy=type("Often", (Writing,), {"every": 40, "output_s": 1}), **SMALL)
     user = world.user("ann").ready()

@@ -120,6 +120,11 @@ class Scheduler:
         left_s = income_s - 2 * floor_s + patient.pay(floor_s) + expensive.pay(floor_s)
         expensive.pay(patient.pay(prompt.pay(left_s)))
 
+    def forgive_prompt_work(self, unfinished: Collection[Job]) -> None:
+        """All but as much as these jobs were charged."""
+        prompt = self._ledgers[PROMPT]
+        prompt.pay(max(prompt.total - sum([it.cost_s / it.rate for it in unfinished if it.tier is PROMPT]), 0.0))
+
     def weigh(self, job: Job, rate: float, expensive_rate: float) -> None:
         """Call it before `admit`. The rates are the seconds of such work that a second of income pays for."""
         weight_s = self.weights.get(job.kind, job.guess_s)

@@ -67,6 +67,7 @@ class CommandBills:
         self._settled = self._heard = Allowance()  # the reports up to which that has been done, and will be next
         self._measured, self._receipted = Fading(_RECENT_S), Fading(_RECENT_S)  # of cheap commands
         self._scale: float | None = None
+        self._forgiven = 0  # This attempt has died, and what had applied by then is no longer owed.
         self._owed_s: WeakKeyDictionary[Hashable, float] = WeakKeyDictionary()  # by connection, after its last command
 
     def earn(self, now: float) -> None:
@@ -74,6 +75,9 @@ class CommandBills:
         allowance = run_state.allowance
         if allowance.period != self._heard.period:
             self._hear(allowance, now)
+        if run_state.dead and self._forgiven != run_state.attempt:  # It earns nothing, so old debts would last.
+            self._forgiven = run_state.attempt
+            self.scheduler.forgive_prompt_work(self._jobs.values())
         earned_s = self._income.take_s(allowance, now, run_state.stuck and not run_state.dead)
         self.scheduler.earn(earned_s / (1 + allowance.share) * self._part(now), allowance.budget)
 
