@@ -25,6 +25,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Frames and the boundary
 
+- [What a rank pays at each step, and a short way through it](short-way.md)
+- [What a node pays for queries: messages, frames and monitors](fewer-wakes.md)
 - [Answering during the step, on shared cores](answering-during-the-step.md)
 - [Frames hold the fields that are read](fields-that-are-read.md)
 - [What is left of a step's cost and of the wait, on Apart](step-account.md)
@@ -53,6 +55,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## The budget
 
+- [One account for queries, with a policy for each part of their cost](one-account.md)
 - [What steering costs on busy cores, and what refusals save there](busy-cores.md)
 - [Commands share their meetings, for every solver](shared-meetings.md)
 - [The newest monitor yields first](newest-yields.md)
@@ -110,6 +113,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## The run's past
 
+- [Kept maps, and runs that have ended](kept-maps.md)
 - [Records and alarms](records.md)
 - [Orders and tracks](tracks.md)
 - [Testing the run's memory against replays](history-testing.md)
@@ -122,6 +126,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Commands
 
+- [Several people at the console](console-together.md)
 - [One write](one-write.md)
 - [Conflicts, a history that can be searched, and owners](conflicts.md)
 - [Staging with a relay for stragglers, or relaying always](relay.md)
@@ -150,6 +155,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## The log and resuming
 
+- [What-ifs in one call, and one way to change the past](what-ifs.md)
 - [The log: etcd members whose disks may be old](log-members.md)
 - [The log: marks outside the store](log-marks.md)
 - [The log: reading a member's disk before trusting it](log-reading-disks.md)
@@ -189,6 +195,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Links and clients
 
+- [The light client has the gateway unpack its windows](light-client.md)
+- [ParaView reads gathers over HTTP](paraview-source.md)
 - [Secrets that die with their issuer](console-sessions.md)
 - [What the console says when it lacks something](console-truth.md)
 - [Every HTTP command has a name](command-names.md)
@@ -212,6 +220,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Gathers and scatters
 
+- [How many streams a gather runs, and how wide](bulk-streams.md)
+- [Lazy rasters](lazy-rasters.md)
 - [Windows with a tolerance](views-tolerance.md)
 - [Gathering a field while queries go on](bulk-gather.md)
 - [Arrays too large for the log](bulk-scatter.md)

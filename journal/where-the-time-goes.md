@@ -81,3 +81,75 @@ One design was weighed and left: answering while the reduction is under way. It 
 ## After the changes
 
 The question, written before the runs: the ranks now end most steps by a short way, and the budget holds queries back only where that saves time. Do Row and then Wide serve the whole load within 5%? At steps of a second, does Row answer during the step by default?
+
+Between the first runs and these came [the short way through a step](short-way.md), [fewer wakes](fewer-wakes.md) and [the queries' account](one-account.md). Each borrowing gets other hosts, and **these were worse**,
+so the runs don't show what the changes gained. I should have run the old commit on the same machines. No answer was wrong by its witness fields.
+
+### Row, at c250a085
+
+| Phase | Step, ms | Served, % | Median; p99 of those served, ms | Added, % | Status, % | Ack p99 |
+|---|---|---|---|---|---|---|
+| 180 s of turns, with `--work 2` | 296 | 95.6 | 544; 1,406 | 6.3 ± 3.3 | 4.5 | 317 |
+| 150 s of turns, with `--work 10` | 1,005 | 99.5 | 932; 3,777 | 9.9 ± 4.9 | 4.6 | 296 |
+| The next 30 s, steady | 908 | 100 | 468; 1,421 | | 4.2 | 81 |
+
+The median host lost 2.5% of its time, where it had lost 0.7, and its stencils took a quarter longer. A typical core spent 5.1 ms in `end_step` over bare, where it had spent 5.4 on fewer queries. The last machine was whichever lost time in that step.
+The budget held the typical query for a later boundary at a mean status of 4.5. In the steady phase frames were tried and then left, although all was served. Both rules were changed after this run, and Row was not run again.
+
+### Wide, at 78ad3cb5
+
+**It failed again: 58.5% was served, and steering added 9.7 ± 2.9%.** The status said 10.6, so it is now true between machines, and it stayed over the budget for the whole 200 s while work was admitted. The run cost 210 core-hours.
+
+| | Measured | The limit, counted as above |
+|---|---|---|
+| Added to a step of 504 ms | 9.7 ± 2.9%. The status had 2.6 for ballots, 3.4 for commands, 3.3 for answers and 1.4 for agents | 0.9% |
+| A typical query, of those answered | 1,210 ms: 337 for the next boundary, 590 for later ones, and 283 to return | 275 ms |
+| The slowest 1% of those | 4,020 ms: 366, 3,177 and 478 | 1,180 ms, since a regrid took up to 1,300 |
+| An ack: median; p99 | 38; 6,681 ms | 6 ms |
+
+| When each phase had finished, ms after the release | Bare: half of the machines | 90% | The last | Steered: half | 90% | The last |
+|---|---|---|---|---|---|---|
+| The rest of `end_step` | 18 | 52 | 170 | 26 | 87 | 250 |
+| The halo exchange | 63 | 142 | 262 | 83 | 174 | 318 |
+| The stencil | 107 | 206 | 409 | 121 | 229 | 451 |
+| The regrid, if one was due | 226 | 319 | 500 | 249 | 348 | 549 |
+| `end_step` up to the reduction | 226 | 319 | 500 | 250 | 349 | 551 |
+| The reduction | 528 | 562 | 680 | 584 | 618 | 735 |
+
+| ms of a core in a step | The first 90%: bare | Steered | The last machine: bare | Steered |
+|---|---|---|---|---|
+| Computing in the solver | 77 | 77 | 148 | 150 |
+| Computing in `end_step`, for four ranks | 0.7 | **6.6** | 1.1 | **12.6** |
+| Computing in the agent | 0.3 | 0.5 | 0.5 | 1.0 |
+| Sending and receiving | 2.9 | 3.7 | Not resolved | Not resolved |
+| On disk | 0 | 0 | 0 | 0 |
+| Kept back by the host | 26 | 28 | 269 | 297 |
+| Waiting for other ranks | 404 | 447 | 141 | 160 |
+
+The long tail is 181 ms of a bare step and 202 of a steered one. The last were again slower machines, but now many took turns: a tenth of the hosts lost over 17% of their time, the worst lost 39%, and none was last in more than 22% of the steps.
+
+The other phases ran on the same overloaded budget, so they say nothing about how soon service returns. They do check the first three promises at full size.
+
+| Phase | Served, % | Status, % | Answers checked, none wrong | Commands |
+|---|---|---|---|---|
+| The turns | 58.5 | 10.6 | 24,808 | 412 |
+| Regrids that move 300,000 patches | 41.7 | 16.9 | 4,764 | 105 |
+| Ten kills and freezes: gateways, stations, agents, a cell, log members and a node | 57.9 | 11.7 | 17,111 | 286, of which some were refused |
+| A station cut off for 5 s, and then a gateway's machine losing power | 75.8 | 6.7 | 11,966 | 147 |
+
+A sixth of those answers can be checked only weakly without a replay. The 20 GB gather was begun, and I ended it after half a minute, when all that the client received came to 25 MB/s.
+
+## What stands in the way
+
+**On these hosts a millisecond of a rank's CPU time costs the step 36 ms.** A typical rank spent 1.5 ms, and the step grew by 53. Four ranks share a core, the last machine's CPU is half as quick, and its host kept that core back for about two thirds of the time that it wanted to run.
+Those factors make about 24, and the last machine's mean hides its worst core. For 5%, a rank may then spend 0.7 ms on a step, whatever the step holds. Ballots and commands alone take more than that, so no refusal of queries can bring it there.
+On the first run's hosts the factor was 17, and [on quiet ones](wide-and-full.md) an earlier commit served everything with 5.3 ± 2.8%.
+
+Making cold Python shorter gave a seventh, and [has little left to give](short-way.md#what-stands-in-the-way). So the work has to leave the critical path, or happen at fewer steps. Neither of these has been built:
+
+1. **Answer while the reduction is under way.** I dismissed this above, too soon. Of the 7.2 ms that a core spends in `end_step`, 4.5 come after the release, where they delay every rank, whichever turns out to be last.
+   The reduction itself takes 28 to 33 ms from the last arrival, and every other rank waits for hundreds. Ranks would answer what they have, and the ballot would say which of those answers count. Ranks that share the last core would have to wait a little first, or they would delay the last one.
+   It could save three fifths of the cost, and would shorten the return too. It needs a reduction that doesn't block.
+2. **Take a ballot at fewer steps when the budget is overdrawn.** Ballots took 2.6 points, and were never shed. That would keep the 5% at the price of later replies, which is what the fourth promise says.
+
+Full was not run, since Wide has not passed.

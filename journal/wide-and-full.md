@@ -118,7 +118,7 @@ The sensor now passes over rare stalls on nodes that usually wait. On that trace
 
 ## Wide at 170d221c
 
-[The manual](../docs/performance.md#full-size) has its table. Service is back, and the 5% is not shown: 5.3 ± 2.8%, or 6.9 ± 3.5 with the stencils' imbalance left in, while status said 2.9 to 4.4.
+[The last section](#the-figures-that-the-manual-gave-for-wide-up-to-020) has its table. Service is back, and the 5% is not shown: 5.3 ± 2.8%, or 6.9 ± 3.5 with the stencils' imbalance left in, while status said 2.9 to 4.4.
 
 - Of queries that came 100 to 150 ms before a boundary, 2% missed it. The 15% of the first run's turns had been the timetable's fault.
 - The first phase refused 109 queries, and ended with frames at 2.5%. A spare copy, which takes a core 40 to 100 ms, probably cut the rate. I didn't confirm that.
@@ -180,9 +180,24 @@ Each figure is one run. No answer was wrong.
 | cb1f73d3, tuned | 243 | 97.7 | 228 | | 5.5 |
 | 8655d78c, ordinary, the first 20 s | 408 | 92.9 | 1,606 | | 5.2 |
 
-[The manual](../docs/performance.md#full-size) has the other phases. I went on to Wide although Small had just missed 99.9%.
+[The last section](#the-figures-that-the-manual-gave-for-wide-up-to-020) has the other phases. I went on to Wide although Small had just missed 99.9%.
 
 - **The last run failed.** Its steps grew from 394 to 808 ms. Stolen time was 10% on the median node, over 30% on 15 nodes, and 57% at worst. No older commit ran on those hosts, so a regression isn't ruled out.
 - Commands were the largest charge, at 1.6 to 3.2 points against 0.8 before. Refusing three quarters of the queries didn't bring the status under 5.
 - Its gather gave no result before the run's time limit.
 - The client's records of cb1f73d3 were lost, because I returned the machines without checking the copy.
+
+## The figures that the manual gave for Wide up to 0.2.0
+
+| Case | Commit | Step | Served, % | p99 of those served | Ack p99 | Added, % | Status, % |
+|---|---|---|---|---|---|---|---|
+| Ordinary, 360 s | 8655d78 | 610 | **26** | **3,168** | **infinite** | **8.0 ± 3.9** | **5.4** |
+| While regrids move 300,000 patches | 8655d78 | 700 | **76** | 3,820 | **751** | | **6.0** |
+| Among seven faults | 8655d78 | 808 | **7** | 4,557 | **infinite** | | **9.2** |
+| Tuned | 8655d78 | 479 | 99.97 | **143** | **9,047** | | **8.5** |
+| Ordinary, 40 s | cb1f73d | 261 | **99.88** | **786** | **361** | | 3.3 |
+| Beside a gather of 20.7 GB, which took 95 s | cb1f73d | 335 | **87** | **3,254** | **899** | | 4.1 |
+| Ordinary, 200 s | 170d221 | 206 | 99.99 | **581** | **101** | **5.3 ± 2.8** | **2.9** |
+
+At 8655d78 the hosts kept back 10% of the median machine's CPU time, and 57% of the worst's. That is the likely cause of its results, but no run on quiet hosts has ruled out a regression.
+At cb1f73d, a killed gateway cost no request. Service was back **3.8** s after a gateway began a freeze of 3 s, and **4.3** s after a station did.

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 864: 786 fixed, 50 partly fixed, 4 open, 20 shown to be impossible, 4 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossible, 4 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -85,7 +85,7 @@ some of them. Of 864: 786 fixed, 50 partly fixed, 4 open, 20 shown to be impossi
 | [1525](bug-1525-dear-record-is-thinned-late.md) | tried and failed | A record that makes uneven ranks meet is thinned only after 15 to 30 s |
 | [1540](bug-1540-acked-handlers-wait-for-spaced-batches.md) | partly fixed | Acked handlers wait long once batches come seconds apart |
 | [1541](bug-1541-untimed-reactions-refuse-timetables.md) | open | A cheap reaction that has never run gets ordinary schedules rejected |
-| [1560](bug-1560-closed-branch-lacks-its-last-step.md) | open | A closed branch lacks the step at which it stood |
+| [1560](bug-1560-closed-branch-lacks-its-last-step.md) | partly fixed | A closed branch lacks the step at which it stood |
 
 ## Fixed
 
@@ -877,3 +877,5 @@ some of them. Of 864: 786 fixed, 50 partly fixed, 4 open, 20 shown to be impossi
 | [1520](bug-1520-mended-flags-are-still-blamed.md) | fixed | Sums were refused for ghost flags that had been mended |
 | [1521](bug-1521-tracks-pay-for-a-records-audit.md) | fixed | Tracks were stopped for the waits of a record on another mesh |
 | [1526](bug-1526-trials-share-mpichs-memory.md) | fixed | Two trials that started together shared MPICH's memory |
+| [1590](bug-1590-new-connection-gets-an-older-map.md) | fixed | A new connection got the map before the one that was due |
+| [1592](bug-1592-dead-run-keeps-old-debts.md) | fixed | Commands that had applied could shut a dead run to all others |
