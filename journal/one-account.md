@@ -49,6 +49,8 @@ It now does after about 20 s. Its credit also grows with the square of the step,
 
 So that constant lies in a narrow range, and one test bounds it on each side. Savings in place of credit would have grown by only 3 ms a second at that load, so they were not built.
 
+A review then [limited that credit to spells of 20 s](review-one-account.md#loads-that-pass-5).
+
 ## What is left
 
 - With the slow node the standard load does not fit. One run served 75%. The slow core's CPU time gave 5.9% for steering, its steps 6.3%, and the status 6.5. So the floor for the marginal cost does let a run pass the budget.

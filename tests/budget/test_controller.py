@@ -17,6 +17,7 @@ from tests.support import unmet
 
 BUDGET = 0.05
 seeded = settings(derandomize=True, max_examples=100, deadline=None)
+LATER_CUT = unmet("a load that is no flood has more credit, and is held to the ceiling: journal/review-one-account.md")
 
 
 class Run:
@@ -97,6 +98,12 @@ def test_that_cut_comes_within_ten_periods(times):
     check_cut(1.0, times, 10)
 
 
+@pytest.mark.parametrize("times", [3, *[pytest.param(it, marks=LATER_CUT) for it in (1.15, 1.25)]])
+def test_that_cut_comes_once_queries_are_a_second_of_the_budget_ahead_of_the_target(times):
+    beyond_s = (times * 0.04 - controller.TARGET * BUDGET) * PERIOD_S
+    check_cut(1.0, times, max(10, math.ceil(BUDGET / beyond_s)))
+
+
 @pytest.mark.parametrize("views", [2, 3])
 def test_slow_views_in_a_row_leave_room_for_small_queries(views):
     run = Run()
@@ -118,6 +125,13 @@ def test_a_short_swell_may_use_the_margin_and_a_lasting_one_may_not():
     assert {served for _, served in run.run(8, 0.045)} == {1.0}
     assert run.controller.allowance.rate >= RESTING_RATE * BUDGET
     assert sum([added for added, _ in run.run(200, 0.045)[100:]]) / 100 < controller.CEILING * BUDGET * 1.02
+
+
+@pytest.mark.parametrize("limit", [1.0, pytest.param(controller.TARGET * 1.02, marks=LATER_CUT)])
+def test_a_swell_is_held_within_a_minute(limit):
+    run = Run()
+    run.run(40, 0.03)
+    assert run.run(128, 0.045)[-1][0] < limit * BUDGET
 
 
 @seeded
@@ -360,3 +374,11 @@ def test_a_backlog_keeps_to_the_budget_and_waits_for_no_older_debt(batch_s, stal
             waits_s, waited_s = [*waits_s, waited_s], 0.0
         run.period(0.0, commands=batch_s * is_due)
     assert batch_s / min(waits_s[10:]) < BUDGET and max(waits_s) < batch_s / (2 / 3 * BUDGET) + PERIOD_S
+
+
+def test_a_loads_partial_first_period_does_not_put_off_shared_boundaries():
+    run = Run()
+    run.run(10, 0.0)
+    run.period(0.01, marginal=0.5)
+    run.run(6, 0.05, marginal=0.5)
+    assert run.rhythm.answer_steps == 2

@@ -26,6 +26,7 @@ _CREDIT_S, _CREDIT_STEPS = 1.0, 16  # Queries may run ahead by the budget of so 
 # host's slow spell, which no refusal would shorten.
 _STEADY, _STEADY_CREDIT = 1.6, 2.0
 _USED_TO_S = 20.0  # A load that has nearly fitted for about so long counts as one that has.
+_SPELL_S = 20.0  # A cost that has been too great for longer is no slow spell, so it has only the usual credit.
 # Sharing a boundary hurts more at longer steps. So beyond this length, a steady load's credit grows faster.
 _LONG_STEP_S, _STRETCH_MAX = 0.115, 4.0
 # A rate that holds queries back restores this part of the credit, up to the budget of so long, so no debt lasts long.
@@ -60,6 +61,7 @@ class QueryPace:
         # Means over the last few seconds, for each second: what the ranks were sent, and the two parts of its cost.
         self._admitted = self._marginal = self._fixed = self._recent_s = 0.0
         self._fitted = 0.0  # `_admitted`, when nothing was last owed, or as it has since been for long
+        self._too_great_s = 0.0  # how much longer the load has been over its share, or held back, than not
 
     def settle(self, reading: Reading, spent_s: float, aim: float, floor: float, budget: float, step_s: float) -> None:
         """End a period in which queries took `spent_s`, hiccups apart.
@@ -73,9 +75,12 @@ class QueryPace:
         over_s = max(_REPAYING_S, credit_s / budget, 4 * own_s)
         self._follow_costs(reading, spent_s, own_s, over_s)
         load, is_steady = spent_s / own_s / aim, 0 < self._admitted < _STEADY * self._fitted
-        stretch = min(max(step_s / _LONG_STEP_S, 1.0), _STRETCH_MAX) if is_steady else 1.0
+        is_too_great = short or self._marginal + self._fixed > aim
+        self._too_great_s = min(max(self._too_great_s + (own_s if is_too_great else -own_s), 0.0), 2 * _SPELL_S)
+        is_spell = is_steady and self._too_great_s < _SPELL_S
+        stretch = min(max(step_s / _LONG_STEP_S, 1.0), _STRETCH_MAX) if is_spell else 1.0
         overdraft_s = aim * max(_REPAYING_S, own_s)
-        account.settle(spent_s - aim * own_s, stretch * credit_s * (_STEADY_CREDIT if is_steady else 1.0), overdraft_s)
+        account.settle(spent_s - aim * own_s, stretch * credit_s * (_STEADY_CREDIT if is_spell else 1.0), overdraft_s)
         if not account.owed_s and reading.spent.quick <= aim * own_s:
             self._fitted = self._admitted
         elif not short and self._marginal + self._fixed < _STEADY * aim:
