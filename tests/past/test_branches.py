@@ -194,3 +194,22 @@ def test_no_monitor_yields_to_the_budget_before_the_end():
         user = resume(world, None)
         stands(world)
         assert alarms(user)[0].stopped_step is None and read(user).steps.tolist() == list(range(first, end))
+
+
+def test_an_inherited_addition_beyond_the_end_is_pending_until_the_branch_goes_on():
+    with World(replace(POND, toy=Timed), 0) as world:
+        world.cluster.allow_pause = True
+        user = start(world)
+        branch(world, additions=checked(user, [(60, ("pond", "set", {"inflow": 2.0}))]), until_step=70)
+        user = resume(world, None)
+        stands(world)
+        assert [(it.outcome.status, it.outcome.step) for it in history(user)] == [("applied", 60)]
+        branch(world, until_time=4.0)
+        user = resume(world, None)
+        stands(world)
+        assert world.job.step == 40 and [it.outcome for it in history(user)] == [None]
+        assert user.call(lambda run: run.schedules()) == []
+        do(user, "advance", 30)
+        reach(world, 70)
+        stands(world)
+        assert (history(user)[0].outcome.step, water(world.job)) == (60, 20.0)

@@ -21,6 +21,7 @@ from livesteer.log.resume import SKIPPED_MAX
 from livesteer.log.rules import Draft
 from livesteer.log.state import State
 from livesteer.model.entries import (
+    ADDITION,
     ALARM,
     CANCEL,
     DEFINE,
@@ -155,7 +156,7 @@ def begin(draft: Draft, past: Past, wish: Wish, run_id: str, parent: str, attemp
     draft.skip(idle | others, ())
     for index, it in state.actions.items():  # Those that may now run otherwise, or not at all, are waiting again.
         is_open = it.step is not None and (it.step + 1 > changed or wish.is_beyond(it.step, it.time))
-        if is_open and index not in draft.actions and past.commands[index - 1].kinds >= {SCHEDULE}:
+        if is_open and index not in draft.actions and past.commands[index - 1].kinds & {SCHEDULE, ADDITION}:
             draft.actions[index] = Outcome(index, None, "scheduled", action=True)
     draft.log_own(f"branch:{state.position}", [codec.encode(it) for it in wish.additions])
     draft.head += len(wish.additions)

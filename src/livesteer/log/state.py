@@ -214,7 +214,8 @@ class State(Struct):
     def _note_action(self, action: Outcome) -> None:
         self.actions.pop(action.index, None)
         if action.status == "scheduled":
-            self.scheduled.add(action.index)
+            if action.index not in self.control.added:  # An addition that is still to run has no outcome.
+                self.scheduled.add(action.index)
             return
         self.scheduled.discard(action.index)
         self.actions[action.index] = action
