@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 import shutil
 import sys
 import urllib.request
@@ -231,6 +232,23 @@ def test_one_from_three_gateways_over_tls_has_the_large_arrays_and_every_record(
             ours, theirs = other.series("sea"), run.series("sea", until_step=written.step + 1)
     assert what_if.checkpoint_step == saved.step and ours.steps.tolist() == list(range(first, written.step + 2))
     assert np.array_equal(ours.values, theirs.values)
+
+
+@pytest.mark.parametrize("by_folder", [False, True])
+def test_one_from_the_beginning_is_refused_with_another_mesh_and_runs_with_its_parents(parent, site, by_folder):
+    cluster, run = parent[:2]
+    site.must(
+        "livesteer", "branch", "first", "-d", cluster.folder if by_folder else cluster.connection, "--until-step", 5
+    )
+    what_if, cells = livesteer.WhatIf(site.home / "first"), list(run["water"].spec.cells)
+    complaint = f"the parent declared 'water' with cells={cells}"
+    with pytest.raises(LaunchError, match=re.escape(complaint)), what_if.start([*SALTMARSH, "--steps", "9"], 2):
+        pass
+    with what_if.start([*SALTMARSH, *PROBLEM], 3, timeout=TIMEOUT_S) as other:
+        assert other.status().step == 5
+        second = other.branch(site.home / "second", until_step=3)
+    with pytest.raises(LaunchError, match=re.escape(complaint)), second.start([*SALTMARSH, "--steps", "9"]):
+        pass
 
 
 def test_the_large_arrays_of_additions_are_checked_and_never_reach_the_parent(parent, tmp_path):

@@ -201,6 +201,11 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
         return Path(self.shm_dir) / f"livesteer-{self.log_id}-{node}@{PROTOCOL}"
 
 
+def problem_file(folder: Path, run_id: str) -> Path:
+    """It holds JSON: for each object's name, the parts of its geometry as text."""
+    return folder / f"problem-{run_id}"
+
+
 def load_cluster(folder: str | Path) -> Cluster:
     path = Path(folder) / FILE_NAME
     try:

@@ -84,6 +84,7 @@ from livesteer.rank.log.fates import Fates
 from livesteer.rank.log.ledger import Ledger, decode_command
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.log.payloads import Payloads
+from livesteer.rank.log.problem import Problem
 from livesteer.rank.log.repeats import FINAL, Repeats
 from livesteer.rank.phase import (
     APPLIED,
@@ -177,6 +178,10 @@ class Commands:
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
         self._plans_step = -math.inf  # The series have been read at this step.
         self.deletions = Deletions(comm, source.lookout, resumed)
+        self._problem: Problem | None = None  # It lasts until the first boundary.
+        if source.lookout and (cluster := opening.cluster) and not opening.progress:
+            is_what_if = bool(cluster.branch) and not self._branching.takes_over
+            self._problem = Problem(comm, source.lookout, cluster.run_id, is_what_if)
         # These of the checkpoint's have yet to be held against what was deleted after it.
         self._inherited = self._waiting(but=script.skipped)
         self._inherited = {index: it for index, it in self._inherited.items() if not self._repeats.may_revise(index)}
@@ -371,6 +376,10 @@ class Commands:
             self._check_old_timed_actions()
         if self.deletions.unwritten:
             self.deletions.write()
+        if self._problem:
+            problem, self._problem = self._problem, None
+            if why := problem.objection([it.spec for it in self.targets.values()]):
+                self._outcomes.diverge(why)
         if self._inherited:
             inherited, self._inherited = self._inherited, {}
             if why := self.deletions.objection(inherited, self.incarnations):
