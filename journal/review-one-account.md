@@ -12,6 +12,9 @@ A model that wrote none of the changes read those since 05b33ddc, apart from the
 | The made-up run says when it is flooded | Yes. It uses the gateways' rule. Five cases need that, since only a flood is now held to 90% | |
 | `same_cells`, deleted with its function | Nearly. Its successor is tested cell by cell, but not on arrays of mixed order or unequal shape | |
 | The sensor's, the simulator's cores, the planted fault, bug 69's count, the saved track, and the fault stages | Yes | |
+| Abacus traces a step before its own reduction, not after | Yes. The line has the same step and index, and `end_step` has returned by then | |
+| A branch's log is no older than its checkpoint | Yes. Only the function that it patches has moved | |
+| The generated programs reach all rare code | Yes. Two new methods are left out, and a test of their own reaches them | |
 
 The new tests of a slow node were eased before and after they landed. One no longer checks the acks of its first 20 s, where three waited 90 ms on one seed. No older test lost a check by that.
 
@@ -26,6 +29,7 @@ These are single runs of the simulator with two ranks on their own cores, seed 0
 | A new load that costs 6.5, 1 s steps | 5.0 for 40 s | 6.5 for all 360 s | 6.5 for 40 s, 5.4 for 40 s, then 4.5 |
 | Three times the queries, 0.46 s steps | 4.9 for 20 s | 7.2 for 20 s, then 4.5 | Not run |
 | Floods of queries and commands, 0.1 s steps | 6.8 for 10 s, then 4.5 | 7.6 for 10 s, then 4.5 | Not run |
+| The same beside 3.6 points of upkeep, 25 ms steps | 7.3 for 10 s, then 4.8 | Not run | 7.7 for 10 s, then 5.5 for the other 20 s |
 | A storm of commands, and queries with 12 ms of fixed cost, 0.25 s steps | 4.6 | 6.3 for good | Still over 5 |
 | Queries with 60 ms of fixed cost, 0.5 s steps | 6.2, serving a tenth | 6.6, serving all | Not run |
 | Queries with 100 ms of fixed cost, 1.2 s steps | 8.5, serving 15% | 8.9, serving all | Not run |
@@ -35,7 +39,7 @@ A steady load's credit was the budget of 128 steps, and any load under 1.6 times
 
 The storm is an expected failure in the same file. Commands now take two thirds, and only two steps may share a boundary where four did. Four made replies stale in real runs, so that was left.
 
-With 2.5 to 3.5 ms of upkeep at each ballot, the simulator's runs added 5.1 to 7.2% while the status said 2.0 to 4.5. Both versions did so alike. Whether the simulator or the sensor is at fault was not traced.
+With 2.5 to 3.5 ms of upkeep at each ballot, the simulator's runs added 5.1 to 7.2% while the status said 2.0 to 4.5. Both versions did so alike. The sensor takes a quick call of over 1 ms for a lost core, and counts 50 µs (`sums_add_quick`). With 0.9 ms the status was true. No real run is known to have such upkeep.
 
 ## Refusals under the budget
 
