@@ -88,3 +88,9 @@ These are simulated runs with steps of 1 s, frames of 2.8%, and answers that tak
 
 Four steps kept a light load waiting for over 3 s at steps of 600 ms, so two were chosen. The test has four of these seeds. We did not give a failed trial's time back to queries, since the run would then pass its budget.
 A trial can therefore still cost queries, if those two steps were unusually cheap, or if the load grows afterwards.
+
+## Frames began a step late when steps grew
+
+The simulated test of steps that change tenfold failed on one seed after an unrelated change, which had only moved the place in a period at which the steps grew.
+The period that straddles the change may count for nothing, and two more are needed. Each took three steps of 1 s, since it was planned by the mean step, which lags. Frames then began after 8.4 s.
+A period is now planned by the last one's steps if those are over twice the mean. Of ten places in a period, one needed more than 8 s before, and none does now; the worst that was traced takes 7.3 s.

@@ -117,6 +117,16 @@ def test_the_lane_follows_steps_that_change_tenfold_with_one_change_each_time(se
             assert changes(lanes) == 1 and lanes[-1] == (step_s == 1)
 
 
+@pytest.mark.parametrize("phase", range(10))
+def test_frames_begin_within_eight_long_steps_wherever_in_a_period_the_steps_grow(phase):
+    with started(replace(LONG, step_s=0.025)) as (world, lanes):
+        Stream(Team(world, "team", 12), probe, 60, burst=4)
+        world.run(8 + phase / 10)
+        assert not lanes[-1]
+        set_step(world, 1.0)
+        world.until(lambda: lanes[-1], "frames have not begun", 8)
+
+
 @pytest.mark.parametrize("binding_s", [3e-3, 3.6e-3, 4.2e-3, 4.8e-3, 5.4e-3])
 def test_frames_that_only_just_fit_or_only_just_do_not_make_no_lane_flap(binding_s):
     with started(replace(LONG, binding_s=binding_s, jitter=0.1)) as (world, lanes):

@@ -126,7 +126,10 @@ class Accounts:
         self.pace = Pace(controller.allowance.budget, rhythm.step_s)
         self._plan_intake(ballot_steps)
         period_s = self._plan_period(reading)
-        self.due_s = 0.0 if starting else period_s - 1.5 * rhythm.step_s * ballot_steps
+        # The mean lags far behind steps that have grown much longer, and each period would then take a step too many.
+        step_s = reading.elapsed_s / reading.steps if reading.steps else 0.0
+        step_s = step_s if step_s > 2 * rhythm.step_s else rhythm.step_s
+        self.due_s = 0.0 if starting else period_s - 1.5 * step_s * ballot_steps
 
     def _plan_intake(self, ballot_steps: int) -> None:
         """A boundary with commands costs every rank much the same however many it has, so near the budget they gather.
