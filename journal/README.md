@@ -251,6 +251,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Checks and reviews
 
+- [Review of the one account, and of the tests that changed with it](review-one-account.md)
 - [A review of the budget's changed tests](budget-tests-reviewed.md)
 - [Are the tests that changed beside the watchdog as strict?](review-of-tests-beside-the-watchdog.md)
 - [Testing the one call for the end of a step](end-of-step-testing.md)
