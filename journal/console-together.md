@@ -38,3 +38,15 @@ One report asked that choosing another form during a drawing should keep the ear
 So the input still says `unfinished box`, and Esc now brings the earlier region back in the new form too.
 
 The tests are in `tests/console/test_together.py`.
+
+## A second trial
+
+A second model, which wrote none of the code, played several users against each other at fa26178b. The two earlier fixes held, and so did 533 increments by eight users on three regridding nodes, 495 random pairs of writes, and 22 cases in a browser.
+It found four more ways to overwrite with no word. None has been fixed, and none has a test yet.
+
+| Case | Seen | Cause, and a likely fix |
+|---|---|---|
+| Bob scatters `[[40]]` with `resample="max"` over x from 6001 to 6005. Ann sets x from 6006 on, based on an earlier reply, and the levee is gone | 4 of 4 | Only a line's box is widened by a cell, in `gateway/bodies.py`. These two methods need the same margin |
+| Bob schedules a wall, Ann gathers, the wall goes up, and Ann puts her gather back | 4 of 4 | A schedule counts where it is logged. A write should also conflict with another user's schedule that still waited at its basis |
+| An alarm's action puts a gather back over a wall that was logged before the alarm | 1 of 1 | An alarm accepts `based_on` and ignores it. It should test it as a schedule does, or refuse it |
+| The console's `follow` replaces another user's value while the map is held | 1 of 1 | That form is based on the status. Changing the form, or sliding to a recorded map after choosing a field, also takes or keeps a newer basis than the user saw |
