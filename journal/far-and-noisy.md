@@ -18,7 +18,7 @@ A real host takes the core from the whole virtual machine, so its guest sees no 
 ## What they show
 
 All runs were on a virtual machine with 32 AMD EPYC cores, with two nodes of three cores, four ranks a core, three gateways, and 100 s of turns. Three or four cases ran side by side, on cores of their own.
-[Performance](../docs/performance.md#slow-links-and-busy-hosts) has the figures of f1502234 under the standard load. It fails as it did on real machines.
+[The last section](#the-first-figures) has the figures of f1502234 under the standard load. It fails as it did on real machines.
 
 | | 64 machines | Far | Noisy |
 |---|---|---|---|
@@ -48,3 +48,15 @@ The likely cause is that a collective makes every rank wait for whichever core i
 Queries read about 1.5 points low, which is within the interval. It would fit work that is charged by its CPU time, and takes twice as long on a halved core.
 
 If so, no better estimate is needed for commands that take no collective of their own.
+
+## The first figures
+
+These are three runs of f1502234 on a virtual machine with 32 AMD EPYC cores, each of 100 s of turns, with four ranks a core.
+
+| Case | Step, ms | Served, % | Added, % | Status, % | Collectives added to a step | Ack p99 |
+|---|---|---|---|---|---|---|
+| Far, four commands a second and no queries | 381 to 411 | | 8.2, 4.9, 6.8, each ± 3 | 8.6, 5.1, 6.1 | 0.8 to 1.3 | 14 s, 31 ms, 28 ms |
+| Far, the standard load | 389 to 416 | 43, 77, 79 | 9.0, 9.3, 8.6, each ± 3 | 8.8, 8.2, 7.6 | 0.8 to 0.9 | Over 1% were refused |
+| Noisy, the standard load | 692 to 888 | 37, 100, 100 | 17, 18, 20, each ± 9 | 8.1, 7.9, 7.9 | 1.5 to 2.0 | 11 s, or refused |
+
+Both cases miss the 5%, because each batch of commands takes collectives of its own.

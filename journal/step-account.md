@@ -95,3 +95,12 @@ That first run had the leaner agent, and we have no such trace of the release, s
 - Ranks leave the reduction over 14 ms, since those that have published begin their stencils, and each holds its core for 3 ms.
 - A station, three gateways, the log and all forty clients share two cores, and a boundary's replies come all at once. Large records for clients took the largest single cost out of that. A gateway's 160 µs for a reply has no part above a fifth.
 - We thought of foreseeing regrids, to send batches later in a long step. That would shorten the median. But the p99 is as much of queries that just miss a short step and then wait through a long one, so we did not build it.
+
+## Earlier figures
+
+Single ordinary runs of `python -m bench apart` at b24343f, with steps of 117 to 139 ms.
+
+| Load | Served, % | p99 of those served | Added, % | Status, % |
+|---|---|---|---|---|
+| Standard | 100 | 241 | **5.9 ± 4.0** | 4.4 |
+| With 1,000 recorded gauges and five tracks of 500x500, which missed no step | **22** | 1,517 | 3.9 ± 2.0 | 4.4 |
