@@ -5,13 +5,13 @@ from __future__ import annotations
 import base64
 import hashlib
 import http.client
-import select
 import socket
 import socketserver
 import ssl
 import sys
 import threading
 from contextlib import closing, suppress
+from multiprocessing.connection import wait
 
 import pytest
 from cryptography import x509
@@ -47,7 +47,7 @@ class Tunnel(socketserver.ThreadingTCPServer):
             return self.heard.append(said)
         with suppress(OSError), socket.create_connection(self.far_end) as far:
             while not self.is_taken:
-                for end in select.select([near, far], [], [], 0.1)[0]:
+                for end in wait([near, far], 0.1):  # select() fails once a worker has over 1,024 descriptors
                     if not (data := end.recv(1 << 16)):
                         return None
                     (far if end is near else near).sendall(data)
