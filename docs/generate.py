@@ -28,8 +28,8 @@ PUBLIC = {
     "In a client": {
         "livesteer:connect": "",
         "livesteer.client.blocking:Run": "objects status set_budget query_all command_all schedule schedules cancel "
-        "history outcome record series recorded alarm alarms tracked orders forget pause advance proceed "
-        "save checkpoints branch kept",
+        "history outcome record series recorded alarm alarms tracked orders active forget pause advance "
+        "proceed save checkpoints branch kept",
         "livesteer.client.blocking:Object": "query subscribe command define track tracked kept follow tiles gather "
         "stream",
         "livesteer:WhatIf": "start",
@@ -47,9 +47,9 @@ PUBLIC = {
     },
     "In a solver": {
         "livesteer:attach": "",
-        "livesteer:Steering": "mesh unstructured points parameters delete react agree looking apply "
-        "publish checkpoint saved close log_format empty share writing release",
-        "livesteer:Mesh": "set_layout set_bounds edit editing command view",
+        "livesteer:Steering": "mesh unstructured points parameters delete react on_access end_step agree looking "
+        "apply publish checkpoint saved close log_format empty share writing release",
+        "livesteer:Mesh": "set_layout set_bounds edit editing command request view",
         "livesteer:Unstructured": "set_topology",
         "livesteer:Points": "set_rows",
         "livesteer:Field": "",
@@ -87,7 +87,7 @@ def signature(name: str, function: Any) -> str:
 
 def python_page() -> Iterator[str]:
     yield "# Python"
-    yield "`livesteer.aio` has the same calls as the client, awaited. A solver's objects all have `command` and `view`."
+    yield "`livesteer.aio` has the client's calls, awaited. All solver objects have `command`, `request` and `view`."
     for heading, names in PUBLIC.items():
         yield f"## {heading}"
         for path, members in names.items():
