@@ -30,8 +30,8 @@ if TYPE_CHECKING:
     metavar="STEP 'OBJECT COMMAND [ARGUMENT]...'",
     help='Run this at that step. A monitor takes JSON, as in: water track {"name": "peak", "field": "depth"}',
 )
-@click.option("--until-step", type=int, help="Stand at this step.")
-@click.option("--until-time", type=float, help="Stand at the first step that reaches this model time.")
+@click.option("--until-step", type=int, help="Pause at this step.")
+@click.option("--until-time", type=float, help="Pause at the first step that reaches this model time.")
 @click.option("--take-over", is_flag=True, help="Take the run's place, with its addresses, tokens and acked commands.")
 @click.option(
     "--checkpoint",

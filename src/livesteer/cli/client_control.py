@@ -42,7 +42,7 @@ def follow_series(run: Run, object: str, parameter: str, file: Path, **given: An
 @click.option("--at-most", type=float, default=PAUSE_S_DEFAULT, metavar="S", help="It goes on by itself after this.")
 @sending
 def pause(run: Run, at_most: float) -> Send:
-    """Have a run that was started with --allow-pause stand at its next step."""
+    """Pause the run at its next step. It must have been started with --allow-pause."""
     return partial(run.pause, at_most)
 
 
@@ -50,7 +50,7 @@ def pause(run: Run, at_most: float) -> Send:
 @click.argument("steps", type=click.IntRange(min=1), default=1)
 @sending
 def advance(run: Run, steps: int) -> Send:
-    """Let a paused run take so many steps, and stand again."""
+    """Let a paused run take so many steps, and pause again."""
     return partial(run.advance, steps)
 
 

@@ -290,13 +290,13 @@ class Run:
     def pause(
         self, at_most_s: float = PAUSE_S_DEFAULT, timeout: float | None = None, **options: Unpack[CommandOptions]
     ) -> asyncio.Future[Ticket]:
-        """Have the run stand, if it has --allow-pause. It goes on by itself `at_most_s` after each stop."""
+        """Pause the run, if it has --allow-pause. It goes on by itself `at_most_s` after each stop."""
         return self._send(api.Call("", PAUSE, {"at_most_s": at_most_s}), {}, timeout, options)
 
     def advance(
         self, steps: int = 1, timeout: float | None = None, **options: Unpack[CommandOptions]
     ) -> asyncio.Future[Ticket]:
-        """Have a paused run stand again so many steps later. Within its timeout, `wait` waits for that too."""
+        """Let a paused run take so many steps, and pause again. Within its timeout, `wait` waits for that too."""
         return self._send(api.Call("", ADVANCE, {"steps": steps}), {}, timeout, options)
 
     def proceed(self, timeout: float | None = None, **options: Unpack[CommandOptions]) -> asyncio.Future[Ticket]:
@@ -324,7 +324,7 @@ class Run:
         """Make a what-if in a new folder on this machine, and return it as a `WhatIf`, whose `start` runs it.
 
         It repeats this run's commands at their steps, but for the indices in `skip`. Each of `add` is a step and an
-        (object, command, arguments), or a monitor in that form. It stands at `until_step` or `until_time`.
+        (object, command, arguments), or a monitor in that form. It pauses at `until_step` or `until_time`.
         """
         import livesteer  # Its WhatIf is from a layer above this one, and loads only now.
         from livesteer.client import branches

@@ -472,7 +472,7 @@ class Run:
         """Make a what-if in a new folder on this machine, and return it as a `WhatIf`, whose `start` runs it.
 
         It repeats this run's commands at their steps, but for the indices in `skip`. Each of `add` is a step and an
-        (object, command, arguments), or a monitor in that form. It stands at `until_step` or `until_time`.
+        (object, command, arguments), or a monitor in that form. It pauses at `until_step` or `until_time`.
         """
         ends = {"until_step": until_step, "until_time": until_time, "timeout": timeout}
         return livesteer.WhatIf(self._worker.call(self._inner.branch, folder, skip=skip, add=add, **ends).folder)

@@ -53,7 +53,7 @@ class WhatIf:
         timeout: float | None = None,
         progress: Progress = None,
     ) -> blocking.Run:
-        """Run the solver's command here, and return a connection once the branch stands at its end.
+        """Run the solver's command here, and return a connection once the branch pauses at its end.
 
         With no end, it returns once the inherited commands have been repeated. More than one rank starts the command
         under mpiexec. Closing the connection ends the branch's processes. `timeout` is the connection's default.
@@ -139,7 +139,7 @@ def describe(status: api.Status, branch: Branch) -> str:
     if status.step is None:
         return "The branch is starting."
     if status.state == "paused":
-        return f"The branch stands at step {status.step}."
+        return f"The branch is paused at step {status.step}."
     if branch.until_time is not None:
         return f"The branch is at step {status.step}, and time {status.time or 0:g} of {branch.until_time:g}."
     return f"The branch is at step {status.step}{'' if branch.until_step is None else f' of {branch.until_step}'}."

@@ -69,7 +69,7 @@ class Monitor(Struct, frozen=True, omit_defaults=True):
             return ""
         return (
             f"it was stopped at step {self.stopped_step}, since it cost more than the budget had left; forget it, and "
-            "order it anew once you have raised the budget or made it cheaper"
+            "create it anew once you have raised the budget or made it cheaper"
         )
 
     def not_for(self, user: str) -> str:

@@ -38,7 +38,7 @@ export function runCommands(spec, mayPause) {
       params: { index: needed("int", "Its number in the history.") },
     },
     pause: mayPause && {
-      doc: "Have the simulation stand at its next step, for everybody.",
+      doc: "Pause the simulation at its next step, for everybody.",
       params: { at_most_s: param("float", "It goes on by itself after this.", { default: 600, unit: "s" }) },
     },
   };
