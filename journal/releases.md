@@ -1,4 +1,4 @@
-# What each earlier release changed
+# What each release changed
 
 These lists were in the changelog, which now keeps only what is new and each upgrade step. They describe each release as it was.
 
@@ -124,3 +124,79 @@ Each bug's page in the journal has the details. Most of these were not timed by 
 | Change | What to do |
 |---|---|
 | While the budget is short, kept steps leave out costly fields that nobody has read for ten minutes. A run that hangs or dies then can't show those | Raise the budget, or read them now and then |
+
+## Changes that needed no step
+
+### 0.3.0
+
+- `looking or last` keeps the last step, if the solver sets the same layouts and fields whenever it looks. Otherwise it still gets a warning, and no last step. `last or looking` always works.
+- A failed call leaves a C++ callback by an exception, so destructors run. A `noexcept` callback is left without them, as before.
+- A write keeps a JAX array's sharding and kind of memory. An edit and `close()` no longer change the pages behind a lent or shared array, so it may be registered with MPI or a GPU.
+- `Field(components=3)` gives a point set's empty answers their shape.
+- SIGTERM to a paused solver that has no handler makes that step the run's last, so the run is `ended` and not `dead`. The BMI runner takes one last step.
+- `set_bounds` is ignored for a field with a `valid` mask, and `vouch_for_writes`, which only raised, has gone.
+- After a skip, a rejected `cancel`, `forget` or taken name is tried anew. Skips of earlier releases repeat as they ran.
+- An alarm that first fires during a resume acts after the commands that are being repeated.
+- While a resume caught up, a client with an open subscription could have a command applied before a step that it had seen. It now gets `Resumed`.
+- A gather that is put back gives a cell that is no longer hidden the mean of the finest saved cells over it. Such a face or vertex is left alone, which is `partial`.
+- A series' CSV heads its own columns `reply step` and `reply time`, if a gauge has one of those names.
+- `series(name, attempt=)` reads an abandoned attempt's rows. Lists of alarms and monitors show their reader's own changes while a resume catches up.
+- The status has each role's version. It lists a problem if no agent finds the ranks, as in a container with its own `/dev/shm`.
+- An expensive query is no longer computed again only because its answer came late, or refused because a burst of quick ones has just passed. Once clients have left a slow gateway, the others get quick answers again after about 3 s, not 10.
+- `livesteer run --ranks` keeps Open MPI on its machine inside a scheduler's job. Zeros in `schedstat` no longer hide an agent's work from the budget.
+- A forcing waits in the queue like any other command, and a command in a tab whose session has ended is sent before the user's next one.
+- The page says when History is cut short, when a resumed run is catching up, and when a record has left out steps. It keeps running forcings on top, and shows what became of an alarm's action.
+
+### 0.2.0
+
+- A reaction's error no longer ends a pause, and `apply` raises it afterwards. A resume or replay calls `on_edit` for a rejected write, as the run did.
+- A built-in write to a device first fetches its cells. If it fails, it is put back, and no longer ends the job.
+- Cancelling a series that has run out is `rejected`.
+- A repeated command may fail on other ranks if the pieces have been dealt otherwise. A failure's outcome has `dealt`.
+- A command waits one step if an action has taken its reaction's turns. Unless its `per_step` is over 256, all series share one call of a reaction, with a `set` of parameters if that comes next and the run has never been paused. Its step, which 0.3.0 has replaced, was: Raise `per_step` to spare the wait.
+- An outcome of a write by id has `positions`, for up to 16 points.
+- The history shows a skipped schedule's action as `skipped`, however old.
+- A `duration`'s unit has no "since".
+- In a pause, a track is of the paused step.
+- Alarms act on a nearly full disk, and a smaller `--store-size` frees space.
+- After a restore, records and alarms are those that the checkpoint has.
+- A resume first fetches the nodes' last records, which takes about half a second.
+- An audit of a changing unstructured mesh is charged to the order that needs it, and no longer stops others.
+- A monitor is judged by the budget as it has been set, even in a pause.
+- A resume or a replay with `skip` is refused if an alarm's action came after a skipped command, until that firing is named. Its step, which 0.3.0 has replaced, was: Put the firing in `keep` to repeat it. In `skip`, its alarm is now tested anew, and may act again. To rule that out, skip the alarm.
+- A dead run's `last_kept` track is marked as lacking the later steps. It needs no `allow_partial`.
+- Records and alarms can be read while the log has no quorum, if the gateway hears all ranks.
+- A track has its reader's confirmed commands. The ranks keep 32 forgotten tracks.
+- An outage loses no records if the solver is resumed or deletes the object meanwhile, as long as the agents run.
+- The track files of up to 4,096 checkpoints are kept, within the same 2 GiB.
+- BMI: a resume keeps the run's `--updates`, and refuses another number. The status says so while the model refuses a series' values.
+- BMI: a `set` calls `set_value` even for an input's present value. A model may round what it is given, by up to 5e-7 of it.
+- Contours' levels and new alarms' limits are rounded as a float32 field is, also in `max(depth, 0)`, so a cell that was set to the limit is not beyond it.
+- Sums are no longer refused at a step whose ghost flags have been mended.
+- `nonfinite` no longer counts a face twice. Contours reach the edges of masked pixels. A nested gather holds every patch over a selected cell.
+- A gather of an empty region keeps a vector field's components. Contours take a forgotten track's name.
+- A restore names dropped commands over any number of restores.
+- `run` exits with 143 if it is ended while starting, keeps a rank's status under MPICH, and with `--restarts` restarts after any positive status without `close()`.
+- A frozen gateway that has been replaced no longer keeps its successor out.
+- Stored records and tracks have checksums, so damage gives an error or a gap, not a false value. Those that an earlier release stored stay unchecked.
+- `tend` no longer ends a run that is off the steering network, while the folder shows its steps.
+- If `livesteer run` is killed, its ranks get 60 s to save, not 3.
+- `flux` gives a unit for a product of two fields, such as `m3/s` for `depth * u`.
+- A shared subscription is charged to the most eager subscriber who can afford it.
+- A flood of queries gets as many answers as a load that just fits. Before any are refused, the ranks answer at every fourth step, or up to 0.2 s apart at short steps. Near the budget, replies can take four steps.
+- A client that asks for little, or has just come, is served beside a crowd on its own token.
+- While an agent is down, ranks pass a large array to each other, so later commands go on.
+- One slow call of your own view no longer holds back its quick calls.
+
+### 0.1.0, at commit cdf9a99a
+
+- A resume saves a `skip` only once it comes to the command. Its step, which 0.3.0 has replaced, was: If it stops sooner, give the `skip` again.
+
+### 0.1.0, at commit 8e48277
+
+- A sample on a cell's edge always reads the cell that starts there, so a coarse window may show other cells.
+- In a scatter, a cell whose centre is on the edge between two elements always takes the one that starts there.
+
+### 0.1.0, at commit 61162b4
+
+- `status().step_s` is the time between calls of `apply`, also where step numbers skip.
