@@ -1,6 +1,6 @@
 # Desk results
 
-These are the rows behind [Performance](../docs/performance.md). Each commit's rows come from its own 32-core
+These are the rows behind earlier releases' [Performance](../docs/performance.md) page. Each commit's rows come from its own 32-core
 AMD EPYC virtual machine that ran nothing else. `table` stands for `python -m bench table`. The columns are case, load
 (left out if standard), step in ms, served in percent, p50/p99, added, direct, ack, confirm, CPU in µs a query and memory
 in MB (both by gateway, station and agent), and wrong answers. [bench/README.md](../bench/README.md) defines them.
@@ -205,3 +205,62 @@ turns, so the run that was stopped after 55 s was probably slow and not stuck. T
 own-shared storm 28 - -/- +1.8±13.2 +2.6±2.9; 53.87% served in turns
 own-shared costly 22 - -/- +2.7±3.3 +2.4±1.0; 2.8% served in turns
 ```
+
+## The manual's tables at release 0.2.0
+
+The manual gives only the present version's figures, so these moved here. Its page defines the cases. Times are in ms. In lockstep, a planted 2% read 2.0 ± 0.3.
+
+Three runs of commit 8655d78, in turn with release 8e48277, with steps of 24 to 29 ms. Answers were checked without a replay, and none was wrong.
+
+| Case | Served, % | p99 | Added, % | Status, % |
+|---|---|---|---|---|
+| In-band | 100 | 59, 51, 55 | 4.5 ± 1.2, 4.2 ± 1.0, 3.3 ± 1.0 | |
+| Tuned | 100 | 10.6, 6.8, 8.6 | 3.5 ± 0.7, 3.0 ± 0.4, 2.5 ± 0.7 | 2.9, 2.8, 2.8 |
+| Ordinary | 100 | 55, 49, 54 | 3.6 ± 1.5, 2.5 ± 0.8, 3.1 ± 0.9 | **2.4**, 2.8, **1.9** |
+| The same, 8e48277 | 100 | 67, 53, 50 | **5.3 ± 2.2**, 4.7 ± 1.1, **5.0 ± 1.3** | **2.2, 2.3, 2.4** |
+| Lockstep | 100 | 50, 45, 46 | 4.3 ± 1.0, 3.8 ± 0.7, 3.3 ± 0.7 | 4.0, 3.8, 3.6 |
+
+```sh
+python -m bench table --step-ms 25 --work 2.1 --steady 0 --turns 18 --no-replay
+```
+
+Acks had a p99 of 6 to 11. In an ordinary run half of the cost is the agent's, and in a tuned run most is the ranks' keeping of frames. These are single runs of earlier commits:
+
+| Case and load | Commit | Step | Served, % | p99 of those served | Added, % | Status, % |
+|---|---|---|---|---|---|---|
+| Lockstep, 8,000 a second | aecd342 | 26 | 9 | 646 | **4.6 ± 1.1** | 4.3 |
+| Lockstep, with a blocking fetch | aecd342 | 26 | **85** | 300 | **4.9 ± 0.7** | 4.9 |
+| Tuned, 4,000 a second | f6c2fbc | 29 | **98.9** | **204** | **5.2 ± 1.1** | **3.3** |
+| examples/stencil.py, which has no reduction | f6c2fbc | 32 | **99.2** | 832 | 1.0 ± 2.5 | **3.9** |
+| Ordinary, beside 1,000 recorded gauges and five tracks of 500x500 | 84013e4 | 85 | 100 | 124 | 3.1 ± 0.5 | 3.0 |
+
+The load's own processes share that machine, and [a heavy one slows even a run that it never touches](costs-that-come-once.md).
+
+Beside a greedy user, others were all served, at 1.1 to **4.1** times their calm p99 (`python -m bench.fairness`, at aecd342).
+
+In one run of `python -m bench.watchers --cores-per-node 1`, with 16 ranks and 71 ms steps:
+
+| 2,000 subscribers to | Updates received, % | Gateway's cores | Researchers' p99, before and with them |
+|---|---|---|---|
+| 200 views of 32x32, once a second | 100 | 0.18 | 117; 109 |
+| Every step of one view | 100 | 0.60 | 125; 108 |
+
+## Release 0.2.0 beside 13fef9d
+
+These are three runs of `python -m bench apart --work 2 --run ordinary=turns/50` on a virtual machine with 32 AMD EPYC cores, in turn with release f1502234. All were served whole, and no answer was wrong. The target is 3% added.
+
+| Commit | Step | p99 | Added, %, each ± 2 | Status, % | Ack p99 |
+|---|---|---|---|---|---|
+| 13fef9d | 93, 106, 122 | 202, **560**, **318** | **3.7, 3.6**, 3.0 | 4.5, 4.6, 4.9 | 21, 35, 37 |
+| f1502234 | 98, 100, 88 | 254, 261, 159 | **5.0, 4.1, 3.4** | 4.6, 4.0, 4.6 | 25, 24, 20 |
+
+The host was busy during the second run of each, and the third of 13fef9d. Beside forty users' gauges, alarms and tracks, [most of the standard load is often refused](fewer-wakes.md).
+
+These runs of Far were made beside those, with `--work 4.5 --collective-ms 20`.
+
+| Commit | Step | Served, % | p99 | Added, % | Status, % | Collectives added to a step | Ack p99 |
+|---|---|---|---|---|---|---|---|
+| 13fef9d | 219, 230, 277 | 100 | 366, 384, 460 | 4.2, 3.5, 2.8, each ± 3 | 3.6, 3.7, 3.9 | 0 | 21, 48, 41 |
+| f1502234 | 223, 267, 231 | 100, **75**, 100 | 463, **infinite**, 441 | **10.6, 8.3, 12.2**, each ± 5 | **9.2, 12.9, 9.1** | 0.6 to 0.7 | **17 s, 13 s, infinite** |
+
+Release f1502234 misses the 5% because each batch of commands takes collectives of its own. Noisy has not been run at this commit, and [an earlier one](busy-cores.md) refused about half of its queries.
