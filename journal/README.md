@@ -1,27 +1,58 @@
 # The journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures are from the
-commit at which it was written. [The manual](../README.md#documentation) describes today's product, and
+commit at which it was written. [The manual](../docs/README.md) describes today's product, and
 [experiments](../experiments/README.md) has the code of the designs that lost.
 
-Start with the key decisions. The other entries follow by subject, with the most important of each subject first.
+Start with the twenty key decisions. The other entries follow by subject, with the most important of each subject first.
 [Bugs and leads](#bugs-and-leads) come last.
 
 ## Key decisions
 
-| Question | Entries |
+| | Question | Decision |
+|---|---|---|
+| 1 | How can a query see one step while the ranks never wait? | [Ranks publish frames in shared memory, without locks](frames.md) |
+| 2 | Who answers when copying a step costs too much? | [The ranks answer between steps](boundary-lane.md) |
+| 3 | Which array is a field, if the solver swaps them? | [A changing field is a function](bindings-are-functions.md) |
+| 4 | What if the solver breaks a rule? | [Ordinary runs make cheap audits](audits.md), and a checking mode reads everything |
+| 5 | How is a query routed while patches move? | [No directory of patches exists](flood.md) |
+| 6 | What if a node is slow or silent? | [The tree answers around it, and names what is missing](tree.md) |
+| 7 | How do all ranks apply a command at one step? | [A ballot compares the entries that they hold](ballot.md) |
+| 8 | How can a command avoid a collective of its own? | [It travels in the solver's reduction](riding-the-reduction.md) |
+| 9 | Who says how a command ended? | [The ranks decide its outcome](commands-outcomes.md) |
+| 10 | How does an acked command survive? | [The log is one state machine over several stores](log-state-machine.md) |
+| 11 | What keeps two jobs of one run apart? | [A run has one live attempt](attempts.md) |
+| 12 | What does a resume repeat? | [The log states each fact, and a resume that disagrees stops](history-states-facts.md) |
+| 13 | How do people avoid undoing each other's work? | [The log refuses a write that conflicts](conflicts.md) |
+| 14 | How can the past be changed? | [Only in a branch](what-ifs.md) |
+| 15 | How is the 5% kept? | [The ranks measure what steering takes](measured-budget.md) |
+| 16 | Whose request goes next? | [One scheduler charges each user for their own requests](fair-scheduler.md) |
+| 17 | Why does steering cost more between machines? | [The slowest host sets the step, so fixed costs matter most](where-the-time-goes.md) |
+| 18 | Why is there any C? | [Ranks need kernels that start at once](views-native.md) |
+| 19 | How are races found? | [A seeded simulator runs the real code](simulator.md) |
+| 20 | How do we know that the promises hold? | [An independent check records what clients see under faults](faults-check.md) |
+
+## Older words
+
+The [glossary](../docs/glossary.md) has today's terms. Many entries were written with earlier ones:
+
+| An entry may say | It means |
 |---|---|
-| How can a query see one step while the ranks never wait? | [Earlier steering systems, and consistent cuts](prior-art.md); [Frames without locks](frames.md) |
-| Who answers when copying a step costs too much? | [Answering in the ranks](boundary-lane.md) |
-| Which array is a field, and what if the solver's word is untrue? | [A changing field is a function](bindings-are-functions.md); [Auditing what the solver states](audits.md) |
-| How is a query routed while patches move? | [The flood: why moving patches costs the tree nothing](flood.md); [Answering around slow and silent nodes](tree.md) |
-| How do all ranks apply a command at one step? | [What the ballot compares](ballot.md); [Commands ride the solver's reduction](riding-the-reduction.md); [The ranks decide a command's fate](commands-outcomes.md) |
-| How does an acked command survive? | [The log: one state machine, three stores, and taking turns](log-state-machine.md); [One live attempt, and acks as evidence](attempts.md) |
-| What does a resume repeat? | [The log states each fact, and what disagrees stops](history-states-facts.md) |
-| How is the 5% kept, and whose request goes next? | [A budget that measures](measured-budget.md); [One scheduler, in which nobody pays for another's request](fair-scheduler.md) |
-| Why is there any C? | [Kernels that a rank can use](views-native.md) |
-| How do we know that the promises hold? | [A simulator for the real code](simulator.md); [The independent check of the promises](faults-check.md); [The last check](last-check.md) |
-| Where did it start, and what happens at full size? | [The baseline: commit dc2d7c2](baseline.md); [Desk results](desk-results.md); [The brief's run, on 128 and on 1,000 machines](wide-and-full.md) |
+| dear; stock | expensive; built-in |
+| order | monitor: a track, a record or an alarm |
+| stands; standing query | is paused; persistent query |
+| series, as an input | forcing |
+| fate, verdict, receipt | a command's outcome, or the ranks' report of it |
+| a look, looking | a boundary at which steering needs the solver's data |
+| courier; astray | the agent's fast path; diverged |
+| Desk, Apart, Far, Noisy, Row, Wide | [the benchmarks' set-ups](../docs/performance.md) |
+
+## Beginnings and results
+
+- [Earlier steering systems, and consistent cuts](prior-art.md)
+- [The baseline: commit dc2d7c2](baseline.md)
+- [Desk results](desk-results.md)
+- [The full-size run, on 128 and on 1,000 machines](wide-and-full.md)
 
 ## Frames and the boundary
 
@@ -38,9 +69,9 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [What a boundary costs, and why it stays in plain Python](speed-boundary.md)
 - [What answering costs a rank](boundary-answers.md)
 - [A native ballot, and what is left of a boundary](native-ballot.md)
-- [A courier for the agent's usual step](courier.md)
+- [A fast path for the agent's usual step](courier.md)
 - [Native lending, and the pins of second tries](native-lending.md)
-- [The last cuts to a step's cost, and why some musts stay missed](last-microseconds.md)
+- [The last cuts to a step's cost, and why some targets stay missed](last-microseconds.md)
 - [Very short steps, and compiled solvers](short-steps.md)
 - [What a kept frame costs](frames-cost.md)
 - [Which frames a rank keeps, and where](frames-memory.md)
@@ -71,7 +102,6 @@ Start with the key decisions. The other entries follow by subject, with the most
 ## The tree, and scale
 
 - [One call on Row: do real links agree with Far?](row.md)
-- [Where the time goes between machines](where-the-time-goes.md)
 - [Losing a station, gateway, agent or cell at peak load](failover-at-peak.md)
 - [From two machines to 128](scale.md)
 - [The run on 1,000 machines](full-size.md)
@@ -103,10 +133,10 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Expressions in the kernels](expressions.md)
 - [Fluxes, totals, contours and tiles](for-a-gis.md)
 - [A layout in one round](views-layout.md)
-- [Stock views on inputs that nobody had tuned to](views-untuned.md)
+- [Built-in views on inputs that nobody had tuned to](views-untuned.md)
 - [The path of a query in the frame lane](query-path.md)
 - [Overload lowered what a gateway served](query-capacity.md)
-- [Standing queries](standing-queries.md)
+- [Persistent queries](standing-queries.md)
 - [Nested levels, silent nodes and overlapping patches](views-nested.md)
 - [Regions as a GIS saves them](regions-gis.md)
 - [Ignoring the solver's bounds](ignoring-bounds.md)
@@ -115,10 +145,10 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 - [Kept maps, and runs that have ended](kept-maps.md)
 - [Records and alarms](records.md)
-- [Orders and tracks](tracks.md)
+- [Monitors and tracks](tracks.md)
 - [Testing the run's memory against replays](history-testing.md)
 - [The run's past in the console](console-past.md)
-- [Which steps an order owes](owed-steps.md)
+- [Which steps a monitor must have](owed-steps.md)
 - [Alarms and tracks are never thinned](firm-orders.md)
 - [Alarms in a branch](alarms-in-a-branch.md)
 - [Firings and skips](firings-and-skips.md)
@@ -128,16 +158,15 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 - [Several people at the console](console-together.md)
 - [One write](one-write.md)
-- [Conflicts, a history that can be searched, and owners](conflicts.md)
 - [Staging with a relay for stragglers, or relaying always](relay.md)
 - [The ranks agree before a command acts](commands-agreeing.md)
 - [`applied` must mean that the input arrived](inputs-that-arrive.md)
-- [A stock write in one reduction](commands-one-reduction.md)
+- [A built-in write in one reduction](commands-one-reduction.md)
 - [Commands with no reduction](commands-with-no-reduction.md)
 - [A small command covers whole ranks](commands-covered-ranks.md)
 - [An edit leaves the solver its array](memory-edits-keep-the-array.md)
 - [A handler's new array](handlers-arrays.md)
-- [Forcing: a series as one command](forcing.md)
+- [Forcing: a table of values as one command](forcing.md)
 - [Pausing inside `apply`](pausing.md)
 - [Holding commands before the ack](commands-admission.md)
 - [Commands that waited 19 s for their ack](commands-overdraft.md)
@@ -145,7 +174,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [From a command to its outcome](commands-latency.md)
 - [One way to write cells](commands-writes.md)
 - [Groups and schedules](commands-schedules.md)
-- [Sharing handlers' fates without making ranks meet](commands-fates.md)
+- [Sharing handlers' outcomes without making ranks meet](commands-fates.md)
 - [How short a drifting solver's waits can be](commands-long-votes.md)
 - [Telling the truth about a command](client-commands.md)
 - [Every write takes its reduction](vouching-removed.md)
@@ -155,7 +184,6 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## The log and resuming
 
-- [What-ifs in one call, and one way to change the past](what-ifs.md)
 - [The log: etcd members whose disks may be old](log-members.md)
 - [The log: marks outside the store](log-marks.md)
 - [The log: reading a member's disk before trusting it](log-reading-disks.md)
@@ -186,7 +214,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Resuming with nobody awake](restarts.md)
 - [Starting processes from a warm parent](launch-supervisor.md)
 - [Each rank is signalled once, and no script is read](launch-signals.md)
-- [Running a script and its told solver by turns: tried, and undone](launch-turns.md)
+- [Running a script and its signalled solver by turns: tried, and undone](launch-turns.md)
 - [malloc's thresholds in steering processes](launch-allocator.md)
 - [What lets a tool end a simulation](silence-is-no-evidence.md)
 - [Fewer rules for moves and for `tend`](moves-and-tending.md)
@@ -251,6 +279,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 ## Checks and reviews
 
+- [The last check](last-check.md)
 - [Review of the one account, and of the tests that changed with it](review-one-account.md)
 - [A review of the budget's changed tests](budget-tests-reviewed.md)
 - [Are the tests that changed beside the watchdog as strict?](review-of-tests-beside-the-watchdog.md)
@@ -269,7 +298,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Fifth review: tests that were changed](review-fifth.md)
 - [Sixth review: changed fault tests, the tree's records, and the new budget](review-contracts-and-budget.md)
 - [A check of the new tree and pushed subscriptions](check-of-the-new-tree.md)
-- [A check of the courier, the new budget and the console](check-of-the-courier.md)
+- [A check of the fast path, the new budget and the console](check-of-the-courier.md)
 - [Seventh review: fault tests changed for the roofline, scale and recovery](review-roofline-scale-recovery.md)
 - [Eighth review: tests changed for history and solvers](review-history-and-solvers.md)
 - [Ninth review: eased tests, and what is still weaker](review-last.md)
@@ -277,7 +306,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Keeping CI short](ci-time.md)
 - [Tests that were put back after cdf9a99a](review-restored.md)
 - [Review of the tests that the fixes since cdf9a99a changed](review-fixes.md)
-- [Review of the tests that changed with the budget and firm orders](review-budget-and-orders.md)
+- [Review of the tests that changed with the budget and with monitors that skip no step](review-budget-and-orders.md)
 - [Review of the fault tests that changed after cdf9a99a](review-fault-tests.md)
 - [Three tests that depended on a lucky seed](lucky-seeds.md)
 - [Review of the tests that changed with confirmed actions and fewer options](review-actions-and-options.md)

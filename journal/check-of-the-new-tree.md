@@ -14,7 +14,7 @@ This is a model's testing. It wrote none of the product, and tried on real proce
 
 ## The promises
 
-They are from the brief, the README, and the manual's pages on guarantees and clients.
+They are from the project's goals, the README, and the manual's pages on guarantees and clients.
 
 | Promise | How it was checked |
 |---|---|

@@ -7,7 +7,7 @@ The ranks used to time each scheduled action, and reject the later ones of a kin
 | Forgive more stalls | Each one that is forgiven is also one more call of a handler that blocks. Four were forgiven, and any limit can be passed |
 | Run everything, and guess 10 ms for a handler that has never run | The design before [bug 153](bugs/bug-153-schedules-ignore-budget.md)'s second fix. A handler of 200 ms at every fortieth step added 28% |
 | Refuse every schedule of an untimed handler | A handler can be timed only by running it, which changes the simulation |
-| **Run everything that is confirmed, and confirm less** | Chosen, and the only one built in this round |
+| **Run everything that is confirmed, and confirm less** | Chosen, and the only one that was built |
 
 ## The rule
 

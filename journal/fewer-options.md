@@ -44,7 +44,7 @@ Dropping formats 1 to 3 would have deleted about 300 lines, but what users have 
 
 ## What a tester found
 
-A model that had not written these changes tested them. This round's changes caused the first two finds, and left the third.
+A model that had not written these changes tested them. They caused the first two finds, and left the third.
 
 | Find | What it takes | Cause and fix |
 |---|---|---|

@@ -70,7 +70,7 @@ The source grew by about 330 lines, where I had hoped to delete 250. The station
 
 A model that had not written the rule tested it. Each fix has a test in `tests/launch` or a seed, which failed without it.
 
-| Find | Kind, and what it takes | Cause | New in this round? | Fix |
+| Find | Kind, and what it takes | Cause | New since 0.2.0? | Fix |
 |---|---|---|---|---|
 | Two copies of one handover both go on (seeds 280 and 447) | Silent fork. Two copies on the new host | The handover named a host | No, any copy could go on before | It names one folder: the home's own path on that host |
 | The old folder goes on after a restore elsewhere | Silent fork. An old job script | The restore only read the old log | No | The restore writes its folder into each old log that it can reach |

@@ -31,7 +31,7 @@ A mesh that the solver has set is put aside meanwhile. Our first version did tha
 
 ## What a tester found
 
-A model that had not written the change tested it. This round's change caused both finds.
+A model that had not written the change tested it. The change caused both finds.
 
 | Find | Kind, and what it takes | Cause | Fix |
 |---|---|---|---|

@@ -64,7 +64,7 @@ Commands of format 5 and earlier keep the old behaviour in all three. **Tests:**
 
 ## What a tester found
 
-A model that had not written the change tested it. This round's change caused every find.
+A model that had not written the change tested it. The change caused every find.
 
 | Find | What it takes | Cause | Before | Now | f1502234 |
 |---|---|---|---|---|---|
