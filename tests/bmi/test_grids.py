@@ -7,8 +7,8 @@ import pytest
 
 import livesteer
 from livesteer.bmi.variables import declare
-from tests.bmi.test_command import steered
 from tests.commands.ranks import Ranks
+from tests.support.bmi.command import steered
 
 DEPTHS = np.arange(1.0, 13)
 

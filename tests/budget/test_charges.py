@@ -15,7 +15,7 @@ from livesteer.frames import board
 from livesteer.frames.arena import Arena
 from livesteer.frames.board import Board
 from livesteer.frames.control import SLOTS
-from tests.rank.boundary.test_quiet import Run
+from tests.support.rank.boundary.quiet import Run
 
 LIBRARY = str(Path(livesteer.__file__).parent)
 CALL_S, STEP_S, PATCHES = 6e-6, 0.025, 8

@@ -3,8 +3,8 @@
 import pytest
 
 from tests.budget.test_upkeep import calls_in
-from tests.rank.boundary.test_quiet import run  # noqa: F401
 from tests.support import unmet
+from tests.support.rank.boundary.quiet import run  # noqa: F401
 
 CALL_S_MIN = 2e-7  # An idle step has 13, and has been timed at 4.7 µs or more.
 OF_THE_TEST = ("advance", "minimum", "wall_time", "cpu_time")

@@ -7,7 +7,7 @@ import pytest
 
 import livesteer
 from livesteer.budget import clock
-from tests.rank.boundary.test_quiet import run  # noqa: F401
+from tests.support.rank.boundary.quiet import run  # noqa: F401
 
 
 def calls_in(work):

@@ -6,8 +6,8 @@ import pytest
 import livesteer
 from livesteer.front.tokens import issue
 from tests.bulk.helpers import TIMEOUT_S
-from tests.bulk.test_scatter import OWN_CORES, SMALL, assert_holds, rain
 from tests.support import unmet, wait_until
+from tests.support.bulk.scatter import OWN_CORES, SMALL, assert_holds, rain
 
 
 def status_within(ticket, wait_s):

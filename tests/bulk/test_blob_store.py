@@ -18,7 +18,7 @@ from livesteer.model.entries import Blob, Command
 from livesteer.wire import codec
 from tests.log.helpers import command
 from tests.log.members import until
-from tests.log.test_exports import BLOB, DATA
+from tests.support.log.exports import BLOB, DATA
 
 
 @pytest.fixture

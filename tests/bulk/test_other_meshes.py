@@ -14,7 +14,7 @@ from livesteer.bulk import open_gather
 from livesteer.launch import LocalCluster
 from tests.bulk import shapes
 from tests.bulk.helpers import TIMEOUT_S
-from tests.export.test_amr import vtk_images
+from tests.support.export.amr import vtk_images
 
 MESHES = [("nested", "heat", shapes.NESTED, "float32"), ("solid", "count", shapes.SOLID, "int32")]
 

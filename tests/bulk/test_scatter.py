@@ -17,13 +17,7 @@ from livesteer.rank.commands.schedules import Moment, Schedules
 from livesteer.wire import blobs, bulk, secure
 from tests.bulk.helpers import TIMEOUT_S
 from tests.support import wait_until
-
-SMALL = ["--patches", "64", "--patch-size", "8", "--regrid-every", "1000000000"]
-OWN_CORES = {"shared_cores": False}
-
-
-def rain(seed):
-    return np.random.default_rng(seed).uniform(0, 50, (400, 600))
+from tests.support.bulk.scatter import OWN_CORES, SMALL, assert_holds, rain
 
 
 def stored(cluster, name):
@@ -32,15 +26,6 @@ def stored(cluster, name):
 
 def digest(array):
     return hashlib.sha256(array).hexdigest()
-
-
-def assert_holds(water, array):
-    got = water.gather("inflow")
-    low, high = got.edges()
-    x, y = (low[:, [n]] + (np.arange(8) + 0.5) / 8 * (high - low)[:, [n]] for n in (0, 1))
-    rows, columns = (np.floor(at / 20 + 1e-9).astype(int) for at in (y, x))
-    assert (got.value == array[rows[:, :, None], columns[:, None, :]]).mean() > 0.95  # a centre may be on an edge
-    assert np.isin(got.value, array).all()
 
 
 def test_an_array_reaches_every_node_and_the_run_replays(start_cluster):

@@ -7,33 +7,16 @@ import signal
 import stat
 import subprocess
 from collections import Counter
-from contextlib import contextmanager
 from pathlib import Path
 
 import psutil
 import pytest
 
-import livesteer
 from livesteer.launch.process_list import started_at
 from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
-from tests.system.support import CHURN, LIVESTEER, TIMEOUT_S, ps, running, saltmarsh, wait_for_step
-
-
-@contextmanager
-def demo(folder, *words):
-    """Yields the process and a client, as soon as connection.json is there."""
-    connection = folder / "connection.json"
-    connection.unlink(missing_ok=True)
-    with running([*LIVESTEER, "demo", "--dir", folder, "--own-cores", *words], folder.parent / "demo.out") as process:
-        wait_until(lambda: connection.exists() or process.poll() is not None, 300.0)
-        assert process.poll() is None
-        with livesteer.connect(connection, timeout=TIMEOUT_S) as run:
-            yield process, run
-
-
-def printed(folder):
-    return (folder.parent / "demo.out").read_text()
+from tests.support.cli.demo import demo, printed
+from tests.system.support import CHURN, LIVESTEER, TIMEOUT_S, ps, saltmarsh, wait_for_step
 
 
 def assert_all_ends(process, folder, number):

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from tests.cli.test_demo import demo, printed
 from tests.support import wait_until
+from tests.support.cli.demo import demo, printed
 
 
 def test_a_plain_demo_starts_with_a_past_and_a_resume_adds_nothing(tmp_path):

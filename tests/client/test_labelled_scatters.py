@@ -9,29 +9,17 @@ import pyproj
 import pytest
 import unyt
 import xarray
-from msgspec.structs import replace
 from xarray import DataArray
 
-from livesteer import BadRequest, commands
+from livesteer import BadRequest
 from livesteer.client import arguments
 from livesteer.client.declared import Declared
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
+from tests.support.client.labelled_scatters import sent
 
 X, Y, Z = np.arange(4) + 0.5, np.arange(3) * 2 + 11.0, np.array([0.25, 0.75])
 VALUES = np.arange(12.0).reshape(3, 4)
 RAIN = DataArray(VALUES, {"y": Y, "x": X}, ("y", "x"))
-
-
-def sent(values, *more, kind="mesh", domain=(0, 10, 4, 16), crs="", mesh=None, **named):
-    target = Declared()
-    spec = ObjectSpec(
-        "m", kind, domain=domain, fields={"f": Field("mm/h", writable=True)}, regions={"west": [0, 10, 2, 16]}, crs=crs
-    )
-    spec = replace(spec, **mesh or {})
-    target.spec = replace(spec, commands={name: it[0] for name, it in commands.builtin_commands(spec).items()})
-    return commands.prepare(
-        target.spec, "scatter", arguments.for_command(target, "scatter", ("f", values, *more), named)
-    )[0]
 
 
 @pytest.mark.parametrize("order", list(itertools.permutations("zyx")))

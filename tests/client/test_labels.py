@@ -15,7 +15,7 @@ import pytest
 
 import livesteer
 from livesteer.export import netcdf
-from tests.client import test_sending as sent
+from tests.support.client import sending as sent
 from tests.support.deployment import under_run
 
 Quantity, page, run = sent.Quantity, sent.page, sent.run

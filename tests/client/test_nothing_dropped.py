@@ -25,7 +25,7 @@ from livesteer.client.reply import Reply
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param, ViewSpec
 from livesteer.views.window import Window
 from livesteer.wire import api
-from tests.views.test_commands import declared
+from tests.support.views.commands import declared
 
 WATER = ObjectSpec(
     "water",

@@ -13,8 +13,8 @@ from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
 from tests.commands.staging import one_patch, write
 from tests.export.meshes import gathered
+from tests.support.views.commands import as_bound, declared
 from tests.views.meshes import Mesh
-from tests.views.test_commands import as_bound, declared
 
 
 def sent(spec, field, values, **named):

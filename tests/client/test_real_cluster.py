@@ -9,24 +9,12 @@ import numpy as np
 import pytest
 
 import livesteer
-from livesteer.launch import LocalCluster
 from tests.support import ROOT, wait_until
+from tests.support.client.real_cluster import cluster, run  # noqa: F401
+
+# ruff: noqa: F811
 
 DOCS = ROOT / "docs" / "how-to"
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("manual") / "run"
-    with LocalCluster(folder, nodes=2, ranks=2, saltmarsh=["--patches", "64", "--witness"]) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def run(cluster):
-    with cluster.connect() as run:
-        run.timeout = 60
-        yield run
 
 
 @pytest.mark.parametrize(

@@ -7,8 +7,8 @@ import numpy as np
 from click.testing import CliRunner
 
 from livesteer.cli import main
-from tests.client.test_real_cluster import cluster, run  # noqa: F401
 from tests.support import new_key, wait_until
+from tests.support.client.real_cluster import cluster, run  # noqa: F401
 
 LATER = 10**9
 

@@ -6,8 +6,8 @@ from livesteer import commands
 from livesteer.model import params
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.spec import Field, ObjectSpec
+from tests.support.views.commands import Target, declared
 from tests.views.meshes import carried
-from tests.views.test_commands import Target, declared
 
 
 def write(spec, parts, name, **args):

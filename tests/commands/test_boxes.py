@@ -8,8 +8,8 @@ import pytest
 from livesteer.commands import handlers
 from livesteer.model.spec import Field
 from tests.commands.staging import one_patch, write
+from tests.support.views.commands import as_bound
 from tests.views.meshes import Mesh
-from tests.views.test_commands import as_bound
 
 
 def both_ways(spec, parts, name, **args):

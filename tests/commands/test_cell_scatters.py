@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from livesteer import commands
 from livesteer.compat.rules import CURRENT
 from livesteer.model import params
+from tests.support.views.cells.views import drawn, outlines
 from tests.views.cells.meshes import Run, make_mesh
-from tests.views.cells.test_views import drawn, outlines
 
 
 def scatter(run, field="depth", **args):

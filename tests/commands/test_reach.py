@@ -11,7 +11,7 @@ from livesteer.model.entries import Blob, Command
 from livesteer.model.parts import Layout, Rows
 from livesteer.model.spec import Field, ObjectSpec
 from tests.commands.ranks import Ranks
-from tests.views.test_commands import declared
+from tests.support.views.commands import declared
 
 WELLS = declared(ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field(writable=True)}))
 LAND = declared(

@@ -14,8 +14,8 @@ from livesteer.model.pieces import interior
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 from tests.commands.staging import one_patch, write
+from tests.support.views.commands import Target, as_bound
 from tests.views.meshes import Mesh
-from tests.views.test_commands import Target, as_bound
 
 
 def patches_of(mesh, parts):

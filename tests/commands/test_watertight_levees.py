@@ -5,19 +5,10 @@ import pytest
 import shapely
 import shapely.ops
 
-from tests.commands.test_thin_regions import KINDS, Land
+from tests.support.commands.thin_regions import KINDS, Land
+from tests.support.commands.watertight_levees import links_of
 
 END_CELLS = 3.5  # A gap that is let pass cuts off three cells at most, and half its link may lie further in.
-
-
-def links_of(land):
-    """The pairs of shown cells that share an edge, and the line from centre to centre."""
-    shown = np.flatnonzero(land.is_shown)
-    a, b = shown[shapely.STRtree(land.cells[shown]).query(land.cells[shown], "touches")]
-    edges = shapely.intersection(land.cells[a], land.cells[b])
-    is_kept = (a < b) & (shapely.length(edges) > 1e-6)
-    a, b = a[is_kept], b[is_kept]
-    return a, b, shapely.linestrings(np.stack([land.centres[a], land.centres[b]], 1))
 
 
 def levees(random, count):

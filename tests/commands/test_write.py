@@ -13,9 +13,9 @@ from livesteer.model.definitions import define, with_definitions
 from livesteer.model.monitors import Monitors
 from livesteer.model.shortfall import Shortfall
 from tests.commands.ranks import Ranks
-from tests.commands.test_against_a_model import SIDE, Scene
-from tests.commands.test_thin_regions import Land
-from tests.commands.test_watertight_levees import links_of
+from tests.support.commands.against_a_model import SIDE, Scene
+from tests.support.commands.thin_regions import Land
+from tests.support.commands.watertight_levees import links_of
 
 MODELS = {"set": lambda old, new: new + 0 * old, "add": np.add, "max": np.maximum, "min": np.minimum}
 CONDITIONS = {

@@ -13,8 +13,8 @@ from playwright.sync_api import expect
 
 from tests.console import mortal
 from tests.console.support import SALTMARSH, Console
-from tests.console.test_tabs import Line
 from tests.support import wait_until
+from tests.support.console.tabs import Line
 from tests.system.support import LIVESTEER
 
 

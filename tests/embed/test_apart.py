@@ -5,8 +5,8 @@ import shutil
 import pytest
 
 from tests.embed.support import HERE, STRICT, SYSTEM_PATH, config, run
-from tests.embed.test_examples import start
 from tests.support import wait_until
+from tests.support.embed.examples import start
 
 
 def build_c(folder):

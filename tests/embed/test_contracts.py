@@ -9,6 +9,7 @@ import pytest
 import livesteer
 from tests.embed.support import HERE, STRICT, config, run
 from tests.support import wait_until
+from tests.support.embed.contracts import build_fortran
 
 MISTAKES = {
     "checkpoint": "bytes that checkpoint() returned",
@@ -40,11 +41,6 @@ VALUES = [
     ("zone", [0, 0, 2, 2], [0, 0, 0, 2, 2, 2]),
     ("zone", {"type": "Polygon", "coordinates": [[[0, 0], [2, 0], [0, 2], [0, 0]]]}, [0, 0, 0, 2, 2, 2]),
 ]
-
-
-def build_fortran(folder, name, *flags):
-    run("gfortran", *flags, *config("--fortran"), HERE / f"{name}.f90", *config("--libs"), "-o", name, cwd=folder)
-    return str(folder / name)
 
 
 @pytest.fixture(scope="module")

@@ -8,8 +8,8 @@ import subprocess
 import pytest
 
 from tests.embed.support import HERE, config, run
-from tests.embed.test_contracts import build_fortran
 from tests.support import unmet
+from tests.support.embed.contracts import build_fortran
 
 
 @pytest.fixture

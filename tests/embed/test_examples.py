@@ -12,22 +12,9 @@ import pytest
 
 from tests.embed.support import EXAMPLES, STRICT, SYSTEM_PATH, config, run
 from tests.support import wait_until
+from tests.support.embed.examples import command_for, start
 
 TRIANGLE = {"type": "Polygon", "coordinates": [[[0.1, 0.1], [1.9, 0.1], [0.1, 0.9], [0.1, 0.1]]]}
-
-
-def command_for(folder, mpiexec, program, *words):
-    """One rank on each of two nodes, with the program's files going to `folder`."""
-    ranks = [
-        [":", "-n", "1", "-wdir", folder, "env", f"LIVESTEER_NODE=node{n}", folder / program, *words] for n in (0, 1)
-    ]
-    return list(map(str, [mpiexec, *ranks[0][1:], *ranks[1]]))
-
-
-def start(start_cluster, folder, mpiexec, program, **options):
-    return start_cluster(
-        nodes=2, command=command_for(folder, mpiexec, program), settings={"allow_pause": True}, **options
-    )
 
 
 def save(run, owner):

@@ -4,22 +4,13 @@ import numpy as np
 import pytest
 import yt
 from vtkmodules.util.numpy_support import vtk_to_numpy
-from vtkmodules.vtkIOHDF import vtkHDFReader
 
 import livesteer
 from tests.export.meshes import gathered, painted, random_mesh
+from tests.support.export.amr import vtk_images
 
 yt.set_log_level(50)
 SEEDS = range(36)
-
-
-def vtk_images(path):
-    reader = vtkHDFReader()
-    reader.SetFileName(str(path))
-    reader.Update()
-    amr = reader.GetOutputDataObject(0)
-    levels = range(amr.GetNumberOfLevels())
-    return [amr.GetDataSetAsImageData(level, at) for level in levels for at in range(amr.GetNumberOfBlocks(level))]
 
 
 def assert_vtk_shows(got, dense, path):

@@ -14,9 +14,9 @@ import xarray
 from livesteer import BadRequest
 from livesteer.cli import client_output
 from livesteer.wire.api import Gap
-from tests.client.test_labelled_scatters import sent
 from tests.export.meshes import gathered
-from tests.export.test_rasters import window
+from tests.support.client.labelled_scatters import sent
+from tests.support.export.rasters import window
 
 ROTATED = "+proj=ob_tran +o_proj=longlat +o_lon_p=0 +o_lat_p=39.25 +lon_0=18 +R=6371229 +type=crs"
 SITE = 'LOCAL_CS["site",LOCAL_DATUM["peg",0],UNIT["metre",1],AXIS["Easting",EAST],AXIS["Northing",NORTH]]'

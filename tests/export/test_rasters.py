@@ -7,10 +7,8 @@ import rasterio
 import xarray
 
 import livesteer
-from livesteer.client.reply import Reply
-from livesteer.model.spec import ObjectSpec
-from livesteer.wire import api
 from tests.export.meshes import gathered, random_mesh
+from tests.support.export.rasters import window
 
 SYSTEMS = ["", "EPSG:27700", "EPSG:4326", "EPSG:2263", "EPSG:2193", "EPSG:7405"]  # also feet, north first, compound
 SUFFIXES = [".tif", ".nc"]
@@ -64,11 +62,6 @@ def plain(values, **more):
     return gathered(
         [(0, (0, 0), (width, height))], {"f": [values]}, domain=(10, 40, 14, 43), cells=(width, height), **more
     )
-
-
-def window(values, crs, **result):
-    spec, result = ObjectSpec("m", "mesh", crs=crs), {"value": values, "extent": [10, 40, 14, 43], "unit": "m"} | result
-    return Reply(api.Reply(0, 1, 7, 3.5, 0, result), spec, "window", {"field": "f"})
 
 
 @pytest.mark.parametrize("crs", SYSTEMS)

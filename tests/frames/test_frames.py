@@ -1,6 +1,5 @@
 """One rank's frames, read as an agent reads them."""
 
-import errno
 import multiprocessing
 import os
 import subprocess
@@ -18,10 +17,7 @@ from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.reader import FrameLost
 from tests.frames.scene import KEY, Scene, field
 from tests.support import ROOT
-
-
-def full(*_):
-    raise OSError(errno.ENOSPC, "No space left on device")
+from tests.support.frames.frames import full
 
 
 def test_a_kept_frame_never_changes_and_an_overwritten_one_says_so(tmp_path):

@@ -13,7 +13,7 @@ from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control
 from livesteer.frames.reader import FrameLost
 from tests.frames.scene import KEY, Scene, field
-from tests.frames.test_frames import full
+from tests.support.frames.frames import full
 
 
 def shared_scene(folder, **options):

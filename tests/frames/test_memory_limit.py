@@ -6,7 +6,6 @@ import random
 import sys
 import threading
 from contextlib import suppress
-from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import numpy as np
@@ -16,27 +15,21 @@ from livesteer import Unavailable
 from livesteer.agent.bulk.blob_file import BlobFile
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
-from livesteer.frames import pool, room
+from livesteer.frames import room
 from livesteer.model.entries import Blob
 from livesteer.tracks import snapshot
 from livesteer.tracks.tiles import USED, Tiles
 from tests.frames.job import held_bytes
 from tests.frames.scene import Scene, field
 from tests.support import ROOT, wait_until
+from tests.support.frames.memory_limit import (
+    LIMIT,
+    MARGIN,
+    MIB,
+    job,  # noqa: F401
+)
 
-MIB = 1 << 20
-LIMIT, MARGIN = 200 * MIB, 20 * MIB
-
-
-@pytest.fixture
-def job(tmp_path, monkeypatch):
-    """`used` is what the solver takes."""
-    job = SimpleNamespace(used=0, folder=tmp_path / "node")
-    job.folder.mkdir(0o700)
-    job.left = lambda: LIMIT - job.used - held_bytes(job.folder)
-    monkeypatch.setattr(room, "limits", lambda: [(job.left(), LIMIT)])
-    monkeypatch.setattr(pool, "_WATCH_S", 0.0)
-    return job
+# ruff: noqa: F811
 
 
 def private(scene):

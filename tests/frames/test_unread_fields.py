@@ -15,7 +15,7 @@ from livesteer.rank.objects.declare import spatial_spec
 from livesteer.rank.objects.objects import Mesh
 from tests.frames.job import held_bytes
 from tests.frames.scene import DOMAIN, KEY, Scene, field
-from tests.frames.test_memory_limit import LIMIT, MARGIN, MIB, job  # noqa: F401
+from tests.support.frames.memory_limit import LIMIT, MARGIN, MIB, job  # noqa: F401
 
 NAMES = ["h", "u", "v", "bed", "listed"]
 

@@ -11,15 +11,7 @@ from livesteer import Overloaded
 from livesteer.front import http, routes, text, tokens
 from livesteer.wire import api
 from tests.support import new_key
-
-WINDOW, ECHO = "/api/objects/water/views/window", "/api/objects/water/views/echo"
-ADD, ONE = "/api/objects/water/commands/add", {"field": "level", "value": 1}
-
-
-async def ask(web, method, path, **options):
-    async with web.request(method, path, **options) as response:
-        assert response.content_type == "application/json"
-        return response.status, json.loads(await response.read(), parse_constant=pytest.fail)
+from tests.support.front.http import ADD, ECHO, ONE, WINDOW, ask
 
 
 async def test_numbers_that_are_not_finite_stay_distinct(web):

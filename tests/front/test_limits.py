@@ -10,8 +10,8 @@ import pytest
 import livesteer
 from livesteer.wire import codec, sizes
 from tests.front.fake import serving, until
-from tests.front.test_http import ADD
 from tests.support import new_key
+from tests.support.front.http import ADD
 
 
 @pytest.mark.parametrize(

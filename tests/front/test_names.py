@@ -19,9 +19,9 @@ import pytest
 from livesteer.front import tokens
 from livesteer.launch import LocalCluster
 from livesteer.log import state
-from tests.front.test_http import ADD, ONE, ask
 from tests.support import new_key, unmet, wait_until
 from tests.support.deployment import deployment
+from tests.support.front.http import ADD, ONE, ask
 
 CALL = {"object": "water", "command": "add", "args": ONE}
 

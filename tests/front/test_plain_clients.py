@@ -3,9 +3,9 @@
 import pytest
 
 from livesteer.wire import api
-from tests.front import test_websocket as ws
-from tests.front.test_http import ADD, ECHO, ONE, ask
 from tests.support import new_key, unmet
+from tests.support.front import websocket as ws
+from tests.support.front.http import ADD, ECHO, ONE, ask
 
 socket = ws.socket
 

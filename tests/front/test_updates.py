@@ -10,9 +10,9 @@ import livesteer.aio
 from livesteer import Overloaded
 from livesteer.front import text, tokens
 from livesteer.wire import api, link
-from tests.front import test_websocket as ws
 from tests.front.fake import until
-from tests.front.test_websocket import socket  # noqa: F401
+from tests.support.front import websocket as ws
+from tests.support.front.websocket import socket  # noqa: F401
 
 UPDATES = "/api/objects/water/views/{}/updates"
 

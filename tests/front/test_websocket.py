@@ -1,8 +1,6 @@
 """The WebSocket interface, as a browser sees it."""
 
 import asyncio
-import json
-import struct
 
 import aiohttp
 import numpy as np
@@ -11,34 +9,13 @@ import pytest
 from livesteer.front import tokens
 from livesteer.wire import api
 from tests.front.fake import until
+from tests.support.front.websocket import (
+    ask,
+    receive,
+    socket,  # noqa: F401
+)
 
-
-async def receive(socket):
-    message = await socket.receive(timeout=30)
-    if message.type is aiohttp.WSMsgType.TEXT:
-        return json.loads(message.data)
-    start = 4 + struct.unpack_from("<I", message.data)[0]
-
-    def array(item):
-        if "$array" not in item:
-            return item
-        assert (start + item["offset"]) % 8 == 0
-        count = int(np.prod(item["shape"]))
-        return np.frombuffer(message.data, item["$array"], count, start + item["offset"]).reshape(item["shape"])
-
-    return json.loads(message.data[4:start], object_hook=array)
-
-
-async def ask(socket, kind, id=1, **fields):
-    await socket.send_json({"type": kind, "id": id, **fields})
-    return await receive(socket)
-
-
-@pytest.fixture
-async def socket(served, web):
-    async with web.ws_connect("/api/ws", max_msg_size=0) as socket:
-        assert (await ask(socket, "Login", token=served.token))["user"] == "ada"
-        yield socket
+# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("first", ['{"type": "Login", "id": 0, "token": "x"}', '{"type": "Inspect", "id": 0}', "?"])

@@ -14,9 +14,9 @@ from livesteer.log import home, sqlite
 from livesteer.log.opening import etcd_store, with_credentials_in
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import Unavailable
-from tests.launch.test_moving import Log, ack, gateway, out_of_reach, restore, site, tool  # noqa: F401
 from tests.ports import free_ports
 from tests.support.deployment import until
+from tests.support.launch.moving import Log, ack, gateway, out_of_reach, restore, site, tool  # noqa: F401
 
 # ruff: noqa: F811
 

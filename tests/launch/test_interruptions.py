@@ -8,7 +8,6 @@ import os
 import shutil
 import signal
 import sys
-from contextlib import closing
 from itertools import count
 
 import pytest
@@ -22,17 +21,16 @@ from livesteer.launch.losses import Answer
 from livesteer.launch.topology import hosts_by_kind
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
-from livesteer.model.entries import Command
 from livesteer.past.store import Store, path_of, reading_store
-from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
+from livesteer.rank.log.takeover import attempt_in, started_file
 from livesteer.tracks import shares
-from livesteer.wire import blobs, codec
-from livesteer.wire.past import Note, Parcel
-from tests.launch.test_moving import Log, ack, site, tool  # noqa: F401
-from tests.log.test_exports import BLOB, DATA
+from livesteer.wire import blobs
 from tests.ports import free_ports
 from tests.support import SOLVERS
 from tests.support.deployment import until
+from tests.support.launch.interruptions import backup  # noqa: F401
+from tests.support.launch.moving import Log, ack, site, tool  # noqa: F401
+from tests.support.log.exports import BLOB, DATA
 
 # ruff: noqa: F811
 
@@ -85,26 +83,6 @@ def kills(site, *words, writes_min=10):
         yield
         shutil.rmtree(home)
         shutil.copytree(before, home)
-
-
-@pytest.fixture
-def backup(site):
-    """Of a stopped run with an array, a track and three attempts. It lacks the last two of four commands."""
-    site.folder = site.home / "files/run"
-    tool(site, "init", "--gateway-hosts", "127.0.0.2")
-    run_id = load_cluster(site.folder).run_id
-    with Log(site.folder) as log:
-        log.ack(kinds=frozenset({"track"}))
-        log.ack(body=codec.encode(Command("plate", "scatter", {}, blob=BLOB)))
-    (data := site.folder / "runs" / run_id / "gateway0").joinpath(blobs.FOLDER).mkdir()
-    (data / blobs.FOLDER / BLOB.digest).write_bytes(DATA)
-    with closing(Store.open(path_of(data, run_id, 0), 1 << 30)) as store:
-        store.take(Parcel(notes=[Note("peak", (1, 1), b"map")]))
-    shares.Shelf(site.folder, run_id, 1, 0, 1).leave(5, 5, b"peaks", 0)
-    note_attempt(site.folder, run_id, 3)
-    tool(site, "backup", path := site.home / "files/backup")
-    ack(site.folder, 2)
-    return path
 
 
 def commands_in(backup) -> int:

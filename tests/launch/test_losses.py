@@ -10,21 +10,13 @@ from types import SimpleNamespace
 import pytest
 
 from livesteer.launch.losses import EMPTY_FACTOR, PATIENT_STEPS, ROUND_S, Answer, Losses, to_probe
-from livesteer.launch.plan import count_up_from, plan_cluster
 from livesteer.launch.pulse import Pulse
 from livesteer.launch.topology import hosts_by_kind, plan_replacement, slots_on
-from livesteer.model.cluster import Cluster, Layout, LogPlace
 from livesteer.model.errors import UsageError
 from livesteer.wire.api import NodeStatus
+from tests.support.launch.losses import laid_out
 
 LOST_S = 5.0
-
-
-def laid_out(spares: int = 2) -> Cluster:
-    hosts = {"gateway": ["g1", "g2", "g3"], "station": ["c1", "c3"]}
-    layout = Layout("id", hosts=hosts, spares=[f"x{number}" for number in range(spares)])
-    nodes = ["c1", "c2", "c3"]
-    return plan_cluster(nodes, hosts["gateway"], ["c1"], count_up_from(7400), LogPlace(), ["c3"], layout=layout)
 
 
 def watch(

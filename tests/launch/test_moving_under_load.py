@@ -19,8 +19,8 @@ from livesteer.model.entries import Command
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.rank.log.takeover import note_attempt
 from livesteer.wire import blobs, codec, link
-from tests.launch.test_moving import Log, ack, gateway, lose, restore, tool
-from tests.log.test_exports import BLOB, DATA
+from tests.support.launch.moving import Log, ack, gateway, lose, restore, tool
+from tests.support.log.exports import BLOB, DATA
 
 
 def test_a_move_drops_no_command_that_was_acked_between_the_backup_and_the_gateways_end(site):

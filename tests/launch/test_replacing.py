@@ -23,9 +23,9 @@ from livesteer.past.store import Store, path_of, reading_store
 from livesteer.tree.topology import swap
 from livesteer.wire import blobs, codec, link, secure, tree
 from livesteer.wire.past import Holdings, Note, Parcel
-from tests.launch.test_moving import Log, ack, copy_for_the_successor, gateway, site, tool  # noqa: F401
-from tests.log.test_exports import BLOB, DATA
 from tests.support.deployment import until
+from tests.support.launch.moving import Log, ack, copy_for_the_successor, gateway, site, tool  # noqa: F401
+from tests.support.log.exports import BLOB, DATA
 
 # ruff: noqa: F811
 

@@ -19,8 +19,8 @@ from livesteer.rank.log.takeover import attempt_in, note_attempt
 from livesteer.tracks import shares
 from livesteer.wire import codec
 from livesteer.wire.past import Note, Parcel
-from tests.launch.test_interruptions import backup  # noqa: F401
-from tests.launch.test_moving import Log, ack, gateway, lose, restore, silence, site, tool  # noqa: F401
+from tests.support.launch.interruptions import backup  # noqa: F401
+from tests.support.launch.moving import Log, ack, gateway, lose, restore, silence, site, tool  # noqa: F401
 
 # ruff: noqa: F811
 

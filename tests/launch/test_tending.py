@@ -22,12 +22,10 @@ from livesteer.launch.plan import count_up_from, plan_cluster
 from livesteer.model.cluster import Layout, LogPlace
 from livesteer.rank.log.takeover import note_attempt
 from tests.launch.support import PROGRAMS
-from tests.launch.test_losses import laid_out
 from tests.ports import free_ports
-from tests.support import SOLVERS
 from tests.support.deployment import deployment, until
-
-BRIEF = sys.executable, SOLVERS / "brief.py"
+from tests.support.launch.losses import laid_out
+from tests.support.launch.tending import BRIEF
 
 
 async def test_a_host_that_returns_while_another_waits_for_a_quorum_keeps_its_place(tmp_path, monkeypatch):

@@ -1,7 +1,7 @@
 """A status of 143 is no user's signal unless `tend` has had one too."""
 
-from tests.launch.test_tending import BRIEF
 from tests.support.deployment import deployment
+from tests.support.launch.tending import BRIEF
 
 
 def test_outside_slurm_a_command_that_gives_143_without_closing_is_started_again(tmp_path):

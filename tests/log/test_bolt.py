@@ -12,7 +12,7 @@ from livesteer.log.etcd import chain_in
 from livesteer.log.member_copy import Trials, _reserved_url
 from livesteer.log.records import Damaged, tag_of
 from tests.log.members import Members, until
-from tests.log.test_member_disks import acked, newest, steer
+from tests.support.log.member_disks import acked, newest, steer
 
 COUNT, DATABASE = 100, "member/snap/db"
 

@@ -19,7 +19,7 @@ from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.model.entries import Command, Outcome
 from livesteer.model.footprint import box_of
 from livesteer.wire import codec
-from tests.log.test_forwarded_writes import FastPath, SlowStore
+from tests.support.log.forwarded_writes import FastPath, SlowStore
 
 USERS, MESHES, FIELDS, PARAMETERS = ("ann", "bob", "cy"), ("water", "air"), ("bed", "level"), ("inflow", "bed")
 WHOLE = (-math.inf,) * 3 + (math.inf,) * 3

@@ -22,7 +22,7 @@ from livesteer.past.backups import add_past, unpack_shares
 from livesteer.past.store import Store, path_of, reading_store
 from livesteer.tracks import shares
 from livesteer.wire.past import Note, Parcel, Segment
-from tests.log.test_exports import run, scatter  # noqa: F401
+from tests.support.log.exports import run, scatter  # noqa: F401
 
 # ruff: noqa: F811
 

@@ -1,40 +1,21 @@
 """An export holds the large arrays that its commands name, or says that it doesn't."""
 
-import hashlib
 import shutil
 
-import msgspec
 import pytest
 
-from livesteer.log import Submission, export_run, log_path, open_log
+from livesteer.log import export_run, log_path
 from livesteer.log.opening import open_for_gateway
-from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace
-from livesteer.model.entries import Blob, Command
 from livesteer.model.errors import UsageError
-from livesteer.wire import blobs, codec
-from tests.log.members import free_ports
+from livesteer.wire import blobs
+from tests.support.log.exports import (
+    BLOB,
+    DATA,
+    run,  # noqa: F401
+    scatter,
+)
 
-DATA = bytes(range(256)) * 40_000
-BLOB = Blob("values", hashlib.sha256(DATA).hexdigest(), "|u1", (len(DATA),))
-
-
-@pytest.fixture
-async def run(tmp_path):
-    """A stopped run with one scatter. Yields its cluster and its gateway's folder."""
-    cluster = Cluster("run", "secret", [GatewayPlace(*(f"127.0.0.1:{port}" for port in free_ports(2)))], [], [])
-    (data := tmp_path / "folder/runs/run/gateway0").joinpath("blobs").mkdir(parents=True)
-    (tmp_path / "folder" / FILE_NAME).write_bytes(msgspec.json.encode(cluster))
-    (data / "blobs" / BLOB.digest).write_bytes(DATA)
-    (tmp_path / "away").mkdir()
-    await scatter(cluster, data, 1)
-    return cluster, data
-
-
-async def scatter(cluster, data, seq):
-    log = await open_log(cluster, data)
-    body = codec.encode(Command("plate", "scatter", {}, "ann", "a", seq, 0.0, blob=BLOB))
-    await log.submit(Submission("a", 0, seq, b"", body))
-    await log.close()
+# ruff: noqa: F811
 
 
 async def test_an_export_is_enough_for_a_replay_and_to_restore_the_gateway(run, tmp_path):

@@ -6,27 +6,11 @@ from random import Random
 import pytest
 
 from livesteer.log import CommandLog, Refused, command_log
-from livesteer.log.memory import MemoryDisk, MemoryStore
+from livesteer.log.memory import MemoryDisk
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import BadRequest, Unavailable
 from tests.log.helpers import NO, Sender, check_log, command
-
-
-class SlowStore(MemoryStore):
-    commit_s = 0.011
-
-
-class FastPath:
-    def __init__(self, to, delays_s=lambda: [0.0]):
-        self.to, self.delays_s, self.misses = to, delays_s, 0
-
-    def send(self, forwarded_write):
-        for delay_s in self.delays_s():
-            asyncio.get_running_loop().call_later(delay_s, self.to.run_forwarded_write, forwarded_write)
-        return True
-
-    def missed(self):
-        self.misses += 1
+from tests.support.log.forwarded_writes import FastPath, SlowStore
 
 
 @pytest.fixture

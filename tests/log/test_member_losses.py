@@ -14,9 +14,9 @@ from livesteer.log import open_log
 from livesteer.log.marks import MarkFile
 from livesteer.model.cluster import FILE_NAME
 from tests.log.members import Members, free_ports, until
-from tests.log.test_member_disks import acked, count_commands, happens, start, steer
-from tests.log.test_member_pairs import freeze, log_up_to, stays_closed
-from tests.log.test_members import load
+from tests.support.log.member_disks import acked, count_commands, happens, start, steer
+from tests.support.log.member_pairs import freeze, log_up_to, stays_closed
+from tests.support.log.members import load
 
 __all__ = ["start"]
 

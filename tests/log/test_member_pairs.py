@@ -1,15 +1,13 @@
 """Three members of which two vote: who may restart the log when one or both of those stop, and who may not."""
 
-import asyncio
 import signal
-from contextlib import suppress
 
 import pytest
 
-from livesteer.log import open_log
 from livesteer.log.member_disk import Disk
 from tests.log.members import until
-from tests.log.test_member_disks import acked, count_commands, happens, newest, start, steer
+from tests.support.log.member_disks import count_commands, happens, newest, start, steer
+from tests.support.log.member_pairs import freeze, log_up_to, stays_closed
 
 __all__ = ["start"]
 
@@ -76,33 +74,6 @@ fresh = member_disk.Disk.fresh
 member_disk.Disk.fresh = lambda it: time.sleep(8) or fresh(it)
 member.main()
 """
-
-
-async def log_up_to(members, count):
-    log = await asyncio.wait_for(open_log(members.cluster, members.folder), 120)
-    try:
-        for seq in range(log.head + 1, count + 1):
-            assert await until(lambda seq=seq: acked(log, seq)) == seq
-    finally:
-        await log.close()
-
-
-async def stays_closed(members, *indices):
-    """For several times as long as a restart takes, from when they have all stopped."""
-    before = {index: members.said(index).count("restarts the log") for index in indices}
-    await happens(lambda: all("waits for a quorum" in last_words(members, index) for index in indices))
-    await asyncio.sleep(8)
-    return before == {index: members.said(index).count("restarts the log") for index in indices}
-
-
-def last_words(members, index):
-    return [line for line in members.said(index).splitlines() if f"log member {index} " in line][-1]
-
-
-def freeze(members, index, number=signal.SIGSTOP):
-    members.supervisors[index].send_signal(number)
-    with suppress(AssertionError, ProcessLookupError):  # it has no etcd while it waits
-        members.signal(index, number)
 
 
 async def pair_up(members):

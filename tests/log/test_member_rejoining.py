@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.log.test_member_disks import happens, start, steer
-from tests.log.test_member_pairs import freeze, log_up_to
+from tests.support.log.member_disks import happens, start, steer
+from tests.support.log.member_pairs import freeze, log_up_to
 
 __all__ = ["start"]
 

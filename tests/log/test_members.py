@@ -5,7 +5,7 @@ import os
 import signal
 import sqlite3
 import ssl
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import closing, suppress
 from unittest import mock
 
 import aiohttp
@@ -20,8 +20,9 @@ from livesteer.log.etcd_process import _SETTINGS, require_etcd
 from livesteer.model.cluster import LogPlace
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import Unavailable, UsageError
-from tests.log.helpers import Sender, check_log, command
+from tests.log.helpers import command
 from tests.log.members import Members, until
+from tests.support.log.members import load
 
 
 @pytest.fixture
@@ -35,42 +36,6 @@ async def members(tmp_path):
         members.close()
         for index in range(3):
             print(*(line for line in members.said(index).splitlines() if "log member" in line), sep="\n")
-
-
-@asynccontextmanager
-async def load(members):
-    """Yields a function that waits for more acks. At the end a new gateway must find every acked command."""
-    logs = [await open_log(members.cluster, members.folder, index) for index in range(3)]
-    senders = [Sender(f"client{number}", logs, window=2) for number in range(4)]
-    stop = asyncio.Event()
-
-    async def run(sender):
-        while not stop.is_set():
-            await sender.send()
-            with suppress(Unavailable):  # as the simulation would, or the backlog fills
-                await logs[0].save_outcomes(1, [Outcome(index + 1, 0) for index in range(logs[0].saved, logs[0].head)])
-
-    async def progress():
-        marks = [len(sender.acks) + 6 for sender in senders]
-
-        async def passed():
-            return all(len(sender.acks) >= mark for sender, mark in zip(senders, marks, strict=True))
-
-        await until(passed)
-
-    running = asyncio.gather(*map(run, senders))
-    try:
-        await progress()
-        yield progress
-        await progress()
-        stop.set()
-        await running
-        logs.append(await open_log(members.cluster, members.folder, 3))
-        await check_log(logs[-1], senders)
-    finally:
-        running.cancel()
-        for log in logs:
-            await log.close()
 
 
 async def says(members, index, words):

@@ -2,36 +2,19 @@
 
 from __future__ import annotations
 
-from typing import Any
-
 import pytest
 
-from livesteer.model.view import Plan, View
 from tests.overload.load import Load
 from tests.races.conftest import boot  # noqa: F401
 from tests.simulator.toy import Toy
 from tests.simulator.traffic import Stream, Team, probe
-
-NODES, PART_BYTES, STEP_S, LINK_BYTES_PER_S = 2, 250_000, 0.2, 100e6
-
-
-class Bulky(View):
-    in_ranks = True
-
-    def plan(self, spec: Any, args: dict[str, Any], nodes: int) -> Plan:
-        return Plan(args, reply_bytes=NODES * PART_BYTES)
-
-    def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
-        return bytes(PART_BYTES), 0
-
-    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
-        return len(partials)
+from tests.support.overload.bursts import LINK_BYTES_PER_S, NODES, PART_BYTES, STEP_S, Bulky
 
 
 class WithBulky(Toy):
     def declare(self) -> None:
         super().declare()
-        self.mesh.view("bulky", f"{__name__}:Bulky")
+        self.mesh.view("bulky", f"{Bulky.__module__}:Bulky")
 
 
 def load_link(boot, load: float) -> tuple[Stream, Stream, list[int]]:  # noqa: F811

@@ -7,11 +7,11 @@ from typing import Any
 import pytest
 
 from livesteer.model.view import Plan
-from tests.overload.test_bursts import Bulky
 from tests.races.conftest import boot  # noqa: F401
 from tests.simulator.toy import Toy
 from tests.simulator.traffic import Stream, Team
 from tests.support import unmet
+from tests.support.overload.bursts import Bulky
 
 NODES, PART_BYTES, STEP_S, LINK_BYTES_PER_S = 2, 62_000, 0.082, 45e6
 FITTING_RATE = 400  # takes 55% of a node's link

@@ -10,9 +10,9 @@ from livesteer.log import CommandLog
 from livesteer.log.branch import Wish, check, cut
 from livesteer.log.memory import MemoryStore
 from livesteer.log.script import WholeLog
-from tests.past.test_records import do
-from tests.simulator.test_tracks import Sea
 from tests.simulator.world import Shape
+from tests.support.past.records import do
+from tests.support.simulator.tracks import Sea
 
 DEPTH = "pond", "depth"
 SHUT = [("pond", "set", {"inflow": 0.0})]

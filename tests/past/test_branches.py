@@ -14,9 +14,9 @@ import pytest
 
 from livesteer.client import branches
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, branch, gateways, pour, reach, resume, water
-from tests.past.test_firm_monitors import day, order
-from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
+from tests.support.past.branches import check_no_monitor_yields_to_the_budget_before_the_end, stands
+from tests.support.past.records import do, read, start
 
 PROMPT_STEPS = 10  # as the manual has it
 
@@ -34,13 +34,6 @@ def history(user):
 
 def checked(user, add):
     return user.call(lambda run: branches.additions(run, add, None))[0]
-
-
-def stands(world):
-    world.until(
-        lambda: all([it.steering and it.steering._commands.pauses.paused for it in world.job.ranks]), "no end", 90
-    )
-    world.run(3)
 
 
 def depths(sets, last):
@@ -185,15 +178,7 @@ def test_a_branch_has_the_commands_and_the_numbers_that_were_asked_for(seed):
 
 
 def test_no_monitor_yields_to_the_budget_before_the_end():
-    with day() as (world, user):
-        order(user, "alarm", "high", above=9999)
-        first = do(user, "record", "quay", *DEPTH).step
-        world.run(15)
-        branch(world, until_step=(end := world.job.step))
-        world.expensive["high"] = 0.2
-        user = resume(world, None)
-        stands(world)
-        assert alarms(user)[0].stopped_step is None and read(user).steps.tolist() == list(range(first, end))
+    check_no_monitor_yields_to_the_budget_before_the_end()
 
 
 def test_an_inherited_addition_beyond_the_end_is_pending_until_the_branch_goes_on():

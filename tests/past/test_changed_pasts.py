@@ -15,8 +15,8 @@ import pytest
 
 from tests.past import ponds
 from tests.past.ponds import DEPTH, POND, branch, pour, reach, restore, resume, water
-from tests.past.test_records import alarms, do, start
 from tests.simulator.world import World
+from tests.support.past.records import alarms, do, start
 
 PROMPT_STEPS = 10  # as the manual has it
 

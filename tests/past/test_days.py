@@ -14,11 +14,11 @@ import pytest
 
 from tests.past import ponds
 from tests.past.ponds import DEPTH, POND, SHUT, branch, pour, reach, resume
-from tests.past.test_keeping import collect
-from tests.past.test_records import alarms, do, outage, read
-from tests.simulator import test_tracks as tracks
 from tests.simulator.shortage import keeping_only
 from tests.simulator.world import World
+from tests.support.past.keeping import collect
+from tests.support.past.records import alarms, do, outage, read
+from tests.support.simulator import tracks
 
 
 class Day:

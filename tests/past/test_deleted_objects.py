@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from tests.past.ponds import POND, Pond, reach
-from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
+from tests.support.past.records import alarms, do, read, start
 
 HIGHEST = "lake", "max", {"field": "level"}
 

@@ -15,9 +15,9 @@ from livesteer.rank.monitors import early_checkpoints
 from livesteer.tracks import shares
 from livesteer.wire import codec
 from tests.past.ponds import DEPTH, POND, Pond, end, leave_only_gateways, reach, resume
-from tests.past.test_records import alarms, do, read, start
-from tests.simulator import test_tracks as tracks
 from tests.simulator.world import Shape, World
+from tests.support.past.records import alarms, do, read, start
+from tests.support.simulator import tracks
 
 
 def saving_early(toy, publishes=lambda step: True, together=False, savers=range(99)):

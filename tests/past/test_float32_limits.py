@@ -3,8 +3,8 @@
 import numpy as np
 
 import livesteer
-from tests.past.test_records import Diarist, alarms, do, start
 from tests.simulator.world import Shape, World
+from tests.support.past.records import Diarist, alarms, do, start
 
 
 class Film(Diarist):

@@ -24,17 +24,10 @@ from tests.past.ponds import (
     restore,
     resume,
 )
-from tests.past.test_records import PROBE, SHAPE, THREE, alarms, arm, check_exact, do, read, start
-from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
-
-
-def collect(world, user):
-    """As `livesteer run` does."""
-    while user.call(lambda run: run.status()).unsaved:
-        assert world.now < 200
-        world.run(0.05)
-    leave_only_gateways(world)
+from tests.support.past.keeping import collect
+from tests.support.past.records import PROBE, SHAPE, THREE, alarms, arm, check_exact, do, read, start
+from tests.support.simulator import tracks
 
 
 @pytest.mark.parametrize("shape", [SHAPE, THREE])

@@ -1,8 +1,8 @@
 """A series of named numbers is of float64, which lacks some whole numbers."""
 
 import livesteer
-from tests.past.test_records import Diarist, do, read, start
 from tests.simulator.world import Shape, World
+from tests.support.past.records import Diarist, do, read, start
 
 SEED = 2**60 + 1
 

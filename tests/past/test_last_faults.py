@@ -11,10 +11,10 @@ import pytest
 from livesteer import Unavailable
 from livesteer.gateway.past.service import Past
 from tests.past.ponds import DEPTH, POND, SHUT, Failing, Pond, end, leave_only_gateways, pour, reach, resume
-from tests.past.test_records import alarms, do, read, start
-from tests.simulator import test_tracks as tracks
 from tests.simulator.toy import Job
 from tests.simulator.world import World
+from tests.support.past.records import alarms, do, read, start
+from tests.support.simulator import tracks
 
 
 @pytest.mark.parametrize("late_s", [0, 10])

@@ -10,9 +10,9 @@ import pytest
 import livesteer
 from livesteer.gateway.past.run_position import RunPosition
 from tests.past.ponds import DEPTH, POND, leave_only_gateways
-from tests.past.test_records import do, read, start
-from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
+from tests.support.past.records import do, read, start
+from tests.support.simulator import tracks
 
 
 def test_orders_are_listed_with_no_station():

@@ -13,10 +13,10 @@ from livesteer.past.owed import Last, Owed, after_last
 from livesteer.rank.steering import Steering
 from livesteer.views.listing import Values
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, end, leave_only_gateways, pour, reach, water
-from tests.past.test_records import PROBE, SHAPE, alarms, arm, do, read, start
-from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
 from tests.support import unmet
+from tests.support.past.records import PROBE, SHAPE, alarms, arm, do, read, start
+from tests.support.simulator import tracks
 
 OFTEN = {"each": {}, "some": {"every": 4}, "rare": {"every": 70}, "timed": {"every_time": 0.4}, "once": {"every": 999}}
 

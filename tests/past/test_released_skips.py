@@ -10,9 +10,9 @@ import pytest
 
 from livesteer.rank.log.takeover import note_attempt
 from tests.past.ponds import POND, branch, reach, resume, water
-from tests.past.test_records import alarms
 from tests.simulator.toy import Checkpoint
 from tests.simulator.world import World
+from tests.support.past.records import alarms
 
 
 @pytest.mark.parametrize("made_by", ["branch", "resume"])

@@ -9,8 +9,8 @@ import pytest
 
 from livesteer import BadRequest, Unavailable
 from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, gateways, pour, reach, resume
-from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
+from tests.support.past.records import alarms, do, read, start
 
 
 @pytest.mark.parametrize("fault", ["restart", "resume", "resume from before a second gap"])

@@ -11,10 +11,10 @@ from random import Random
 import pytest
 
 from livesteer import SteeringError
-from tests.past.test_records import NOTE as ACTION
-from tests.past.test_records import PROBE, Diarist, alarms, arm, check_exact, do, level, notes, read
 from tests.simulator.trial import Trial, random_shape
 from tests.simulator.world import World
+from tests.support.past.records import NOTE as ACTION
+from tests.support.past.records import PROBE, Diarist, alarms, arm, check_exact, do, level, notes, read
 
 
 class Recording(Trial):

@@ -10,9 +10,9 @@ import pytest
 
 from livesteer.gateway.past.alarms import Alarms
 from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, branch, end, pour, reach, restore, resume, water
-from tests.past.test_firm_monitors import day, order
-from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
+from tests.support.past.firm_monitors import day, order
+from tests.support.past.records import alarms, do, read, start
 
 
 def test_a_firing_that_was_skipped_alone_stays_out_when_a_later_resume_skips_an_earlier_command():

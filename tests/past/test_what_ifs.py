@@ -13,9 +13,9 @@ from livesteer.model.entries import Progress
 from livesteer.rank.log import ledger
 from livesteer.wire import codec
 from tests.past.ponds import DEPTH, POND, SHUT, branch, end, pour, reach, restore, resume, water
-from tests.past.test_records import alarms, do, read, start
-from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
+from tests.support.past.records import alarms, do, read, start
+from tests.support.simulator import tracks
 
 
 def outcome(user, index):

@@ -6,7 +6,7 @@ import sys
 
 import numpy as np
 
-from tests.rank.commands.test_writes import advance, scene
+from tests.support.rank.commands.writes import advance, scene
 
 steering, meshes = scene(pathlib.Path(sys.argv[1]), ("water", "add", "a", 1e308), ("water", "add", "a", 1e308))
 cells, libm = meshes["water"]["a"], ctypes.CDLL("libm.so.6")

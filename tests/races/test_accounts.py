@@ -11,10 +11,7 @@ import livesteer
 from tests.races.support import answered, outcome
 from tests.simulator.toy import PATCHES, Knobbed, Toy
 from tests.support import unmet
-
-
-def allowance_of(rank):
-    return rank.steering._boundary.accounts.controller.allowance
+from tests.support.races.accounts import Binding, allowance_of, share_of_binding
 
 
 def test_looking_is_alike_on_all_ranks_and_nothing_is_used_without_it(boot):
@@ -167,33 +164,6 @@ def test_a_raised_budget_holds_while_an_agent_is_lost(boot):
         if "agent1" in world.roles:
             world.kill("agent1")
     world.start("agent1")
-
-
-class Binding(Toy):
-    """Its `set_rows` takes 5 ms. It calls that only if the library is looking, unless it is `eager`."""
-
-    eager = False
-
-    def declare(self):
-        super().declare()
-        self.steering.parameters("knobs", gain=livesteer.Param(1.0))
-        self.steering._commands._reactions.by_effect.clear()
-        self.dots, self.bound = self.steering.points("dots", domain=(0, 0, 1, 1), fields={}), 0
-
-    def __array__(self, *_, **__):
-        self.process.cpu_s += 0.005
-        self.bound += 1
-        return np.array([(0.5, 0.5)])
-
-    def between_steps(self):
-        if self.eager or self.steering.looking:
-            self.dots.set_rows([self.rank], self)
-
-
-def share_of_binding(world, seconds):
-    began, bound = world.now, world.job.ranks[0].bound
-    world.run(seconds)
-    return 0.005 * (world.job.ranks[0].bound - bound) / (world.now - began)
 
 
 @pytest.mark.parametrize("least", [0.019, pytest.param(0.02, marks=unmet("bug 1522: the looks get 1.975%"))])

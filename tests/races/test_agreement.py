@@ -11,15 +11,10 @@ import pytest
 import livesteer
 from livesteer import Param
 from tests.races.support import answered, outcome, steer
-from tests.races.test_objects import Gauged, at_next_step
-from tests.races.test_schedules import Timed, actions, done, run_to, widen_at
 from tests.simulator.toy import Toy
-
-BOX = (0, 0, 10, 1)
-
-
-def group(user, *calls):
-    return done(user, lambda run: run.command_all(list(calls)))
+from tests.support.races.agreement import BOX, group
+from tests.support.races.objects import Gauged, at_next_step
+from tests.support.races.schedules import Timed, actions, done, run_to, widen_at
 
 
 class Dusty(Gauged):

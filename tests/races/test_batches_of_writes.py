@@ -17,9 +17,9 @@ from livesteer.rank.commands import tentative
 from livesteer.rank.commands.commands import Commands
 from livesteer.wire import codec
 from tests.races.support import steer
-from tests.races.test_builtin_writes import Flats, add
 from tests.simulator.seams import watch
 from tests.support import unmet
+from tests.support.races.builtin_writes import Flats, add
 
 WHOLE, LEFT, RIGHT = (0, 0, 8, 2), (0, 0, 2, 2), (4, 0, 8, 2)
 # Only the last rank holds any of these.

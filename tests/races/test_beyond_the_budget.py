@@ -9,12 +9,12 @@ import pytest
 
 from livesteer.model.errors import SteeringError
 from tests.races.support import steer
-from tests.races.test_accounts import Binding, allowance_of, share_of_binding
-from tests.races.test_commands import Heavy
-from tests.races.test_drift import APART, Swaying
-from tests.races.test_expensive_commands import SMALL, Toiling, applied, schedule, time_as_cheap
 from tests.simulator.toy import Toy
 from tests.support import unmet
+from tests.support.races.accounts import Binding, allowance_of, share_of_binding
+from tests.support.races.commands import Heavy
+from tests.support.races.drift import APART, Swaying
+from tests.support.races.expensive_commands import SMALL, Toiling, applied, schedule, time_as_cheap
 
 ALONE = {"nodes": 1, "ranks": 1, "stations": 1, "unevenness": 0, "checkpoint_every": 10**6}
 

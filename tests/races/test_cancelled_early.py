@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.races.test_history import Plant, at_time, outcomes, resume
-from tests.races.test_schedules import done, run_to
+from tests.support.races.history import Plant, at_time, outcomes, resume
+from tests.support.races.schedules import done, run_to
 
 
 @pytest.mark.parametrize("has_run", [False, True])

@@ -10,8 +10,8 @@ import pytest
 from livesteer.log import CommandLog
 from livesteer.rank.log.log_client import CLOSE_S
 from tests.races.support import acked, outcome
-from tests.races.test_resumes import Lingering, close_with
 from tests.simulator.checks import history
+from tests.support.races.resumes import Lingering, close_with
 
 
 def test_closing_waits_for_a_gateway_that_is_starting_again(boot):

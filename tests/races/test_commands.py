@@ -10,7 +10,7 @@ from livesteer.model.entries import ENTRY_BYTES_MAX, Outcome
 from livesteer.model.errors import BadRequest
 from tests.races.support import acked, outcome, steer
 from tests.simulator.checks import history, logged
-from tests.simulator.toy import Toy
+from tests.support.races.commands import Heavy
 
 
 def test_the_step_of_entry_2_is_not_saved_before_that_of_entry_1(boot):
@@ -59,22 +59,6 @@ def test_a_repeat_gets_its_ack_although_it_would_now_be_refused(boot):
     mend()
     assert outcome(world, sent).step == history(world.job)[0].step
     assert "resend of a logged command" in world.marks
-
-
-class Heavy(Toy):
-    def declare(self):
-        super().declare()
-        self.loads = []
-
-        @self.mesh.command
-        def toil(target, cpu_s: float) -> int:
-            self.process.cpu_s += cpu_s
-            return 1
-
-        @self.mesh.command
-        def load(target, values: np.ndarray) -> int:
-            self.loads.append((self.steering.step, values[0]))
-            return 1
 
 
 def test_an_entry_costlier_than_a_steps_budget_applies_and_only_the_next_expensive_one_waits_for_its_debt(boot):

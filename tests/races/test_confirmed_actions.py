@@ -11,10 +11,10 @@ from livesteer.rank.commands.commands import Commands
 from livesteer.rank.commands.verdicts import refusal
 from livesteer.rank.log.fates import Fates
 from tests.races.support import restart_ranks
-from tests.races.test_expensive_commands import SMALL, Toiling, applied, other_user, schedule, time_as_cheap
-from tests.races.test_schedules import actions, done, run_to
 from tests.simulator.seams import watch
 from tests.support import unmet
+from tests.support.races.expensive_commands import SMALL, Toiling, applied, other_user, schedule, time_as_cheap
+from tests.support.races.schedules import actions, done, run_to
 
 
 class Expensive(Toiling):

@@ -9,7 +9,7 @@ import pytest
 
 from livesteer import Param
 from livesteer.budget.sensor import COMMANDS, Sensor
-from tests.races.test_end_step import LEFT, Basin, _done, add, basin, check_same_states, together  # noqa: F401
+from tests.support.races.end_step import LEFT, Basin, _done, add, basin, check_same_states, together  # noqa: F401
 
 # ruff: noqa: F811
 

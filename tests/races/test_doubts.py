@@ -14,8 +14,8 @@ from livesteer.gateway import Gateway
 from livesteer.model.errors import Overloaded
 from livesteer.wire import api
 from tests.races.support import acked, answered
-from tests.races.test_spreading import keep_asking, places
 from tests.support import unmet
+from tests.support.races.spreading import keep_asking, places
 
 
 def in_use(world, user):

@@ -5,25 +5,10 @@ from __future__ import annotations
 import pytest
 
 from tests.races.support import outcome
-from tests.races.test_schedules import Timed, actions, run_to, widen_at
 from tests.simulator.ranks import StartingComm
-from tests.simulator.toy import Toy
 from tests.support import unmet
-
-APART = {"reduces": False, "like_mpi": True, "nodes": 2, "ranks": 2, "stations": 1, "checkpoint_every": 10**6}
-
-
-class Lopsided(Toy):
-    """One rank is slower by a quarter. That is always the same one, unless they change places every so many steps."""
-
-    turn_steps = 10**6
-
-    def between_steps(self):
-        self.process.sleep(self.shape.step_s / 4 * (self.rank == self.step // self.turn_steps % 2))
-
-
-class Swaying(Lopsided):
-    turn_steps = 60
+from tests.support.races.drift import APART, Lopsided, Swaying
+from tests.support.races.schedules import Timed, actions, run_to, widen_at
 
 
 def longest_wait_s(world):

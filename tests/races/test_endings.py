@@ -13,10 +13,10 @@ from livesteer.model.entries import Progress
 from livesteer.model.errors import Ended
 from livesteer.wire.codec import decoder
 from tests.races.support import answered
-from tests.races.test_resumes import Lingering, Shed, close_with, last_seen, resume_to, saved
-from tests.races.test_schedules import Timed, done, run_to, widen_at
 from tests.simulator.toy import Lazy
 from tests.support import unmet
+from tests.support.races.resumes import Lingering, Shed, close_with, last_seen, resume_to, saved
+from tests.support.races.schedules import Timed, done, run_to, widen_at
 
 
 class Stoppable:

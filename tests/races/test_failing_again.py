@@ -6,9 +6,9 @@ import pytest
 
 from livesteer.model.entries import Cause
 from tests.races.support import restart_ranks, steer
-from tests.races.test_agreement import group
-from tests.races.test_failed_groups import BUILTIN, Site, states
-from tests.races.test_schedules import done, run_to
+from tests.support.races.agreement import group
+from tests.support.races.failed_groups import BUILTIN, Site, states
+from tests.support.races.schedules import done, run_to
 
 REPAIR = [*BUILTIN, ("dike", "repair", {})]
 TAKEN_BACK, KEPT = [1] * 4, [2, 2, 2, 1]

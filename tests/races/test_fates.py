@@ -10,9 +10,9 @@ from livesteer.model.entries import Progress
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.wire import codec
 from tests.races.support import outcome, restart_ranks, steer
-from tests.races.test_objects import Gauged
 from tests.simulator.ranks import Comm, Request
 from tests.simulator.toy import Knobbed
+from tests.support.races.objects import Gauged
 
 
 async def poke(run, fails_on=2):

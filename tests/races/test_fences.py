@@ -6,23 +6,14 @@ import pytest
 
 from livesteer import BadRequest, Resumed
 from livesteer.wire import api
-from tests.races.support import acked, answered, outcome
-from tests.races.test_schedules import done, run_to
-
-
-def seen_by(world, user):
-    return answered(world, user.ask("probe")).reply.step
+from tests.races.support import acked, outcome
+from tests.support.races.fences import running, seen_by
+from tests.support.races.schedules import done, run_to
 
 
 def resume(world):
     job = world.launch(world.jobs[0].checkpoints[0])
     world.until(lambda: job.attempt and world.is_whole(), "the ranks have not resumed")
-
-
-def running(boot, **shape):
-    world = boot(lane="boundary", **shape)
-    run_to(world, 150)
-    return world
 
 
 @pytest.mark.parametrize("sender", ["the viewer", "a stranger at another gateway"])

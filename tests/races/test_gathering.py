@@ -6,13 +6,11 @@ import numpy as np
 import pytest
 
 from livesteer.budget.controller import Controller
-from livesteer.budget.reading import Spent
-from tests.races.test_end_step import add, basin, check_every_dt, check_same_states  # noqa: F401
 from tests.simulator.seams import watch
+from tests.support.races.end_step import add, basin, check_every_dt, check_same_states  # noqa: F401
+from tests.support.races.gathering import CHEAP, NEAR, ROOMY
 
 # ruff: noqa: F811
-
-NEAR, ROOMY, CHEAP = Spent(upkeep=0.025, commands=0.02), Spent(commands=0.02), Spent(upkeep=0.04, commands=0.005)
 
 
 @pytest.mark.parametrize("step_s", [0.005, 0.1])

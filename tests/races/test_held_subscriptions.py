@@ -7,7 +7,7 @@ import pytest
 from livesteer import Overloaded
 from livesteer.budget.scheduler import Scheduler
 from livesteer.front import outlet
-from tests.races.test_subscriptions import LANES, watching
+from tests.support.races.subscriptions import LANES, watching
 
 
 @pytest.fixture

@@ -5,10 +5,10 @@ import pytest
 import livesteer
 from livesteer import UsageError
 from tests.races.support import acked, outcome, steer
-from tests.races.test_fences import running, seen_by
-from tests.races.test_history import Plant, resume
-from tests.races.test_schedules import done, run_to
 from tests.support import unmet
+from tests.support.races.fences import running, seen_by
+from tests.support.races.history import Plant, resume
+from tests.support.races.schedules import done, run_to
 
 
 @pytest.mark.parametrize("survey", [7.0, pytest.param(9.0, marks=unmet("bug 1094: only outcomes are compared"))])

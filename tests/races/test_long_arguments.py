@@ -10,7 +10,7 @@ import pytest
 
 from livesteer.gateway import planning
 from livesteer.views.reductions import Sum
-from tests.races.test_subscriptions import watching
+from tests.support.races.subscriptions import watching
 
 PLAN_S = 0.07
 

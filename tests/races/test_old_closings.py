@@ -7,9 +7,9 @@ import pytest
 import livesteer
 from livesteer.log import records
 from tests.races.support import acked, outcome, restart_ranks
-from tests.races.test_resumes import Lingering, close_with, last_seen, resume_to, saved
-from tests.races.test_schedules import actions, listed, run_to, widen_at
 from tests.simulator.checks import history
+from tests.support.races.resumes import Lingering, close_with, last_seen, resume_to, saved
+from tests.support.races.schedules import actions, listed, run_to, widen_at
 
 
 @pytest.fixture(autouse=True)

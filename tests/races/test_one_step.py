@@ -13,9 +13,9 @@ from livesteer.model.errors import UsageError
 from livesteer.rank.boundary.voter import Voter
 from livesteer.wire import api
 from tests.races.support import answered
-from tests.races.test_objects import Gauged, at_next_step
 from tests.simulator.loop import Violation
 from tests.simulator.toy import PATCHES, Toy
+from tests.support.races.objects import Gauged, at_next_step
 
 
 class Forgetful(Toy):

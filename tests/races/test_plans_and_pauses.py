@@ -9,16 +9,11 @@ import pytest
 import livesteer
 from livesteer.compat.rules import CURRENT
 from tests.races.support import steer
-from tests.races.test_resumes import resume_to
-from tests.races.test_schedules import Timed, done, run_to
 from tests.simulator.toy import Toy
 from tests.support import unmet
-
-
-class Tidal(Timed):
-    def declare(self):
-        super().declare()
-        self.sea = self.steering.parameters("sea", tide=livesteer.Param(0.0))
+from tests.support.races.plans_and_pauses import Forced, Tidal
+from tests.support.races.resumes import resume_to
+from tests.support.races.schedules import Timed, done, run_to
 
 
 def test_a_skipped_series_leaves_its_cancellation_as_it_was(boot):
@@ -115,22 +110,6 @@ def test_no_command_is_held_up_by_actions_that_have_its_reaction(boot):
     assert early < sent + 8
     run_to(world, busy.stop + 2)
     assert all(it.regrids[1:] == sorted([*busy, early]) for it in world.job.ranks)
-
-
-class Forced(Timed):
-    def declare(self):
-        super().declare()
-        self.turns = []
-        self.heard = []
-        self.sea = self.steering.parameters(
-            "sea", effects=("dt",), tide=livesteer.Param(0.0), inflow=livesteer.Param(0.0)
-        )
-        self.sea.command(lambda target: self.heard.append("note"), name="note")
-        self.steering.react("dt", self.react)
-
-    def react(self):
-        self.turns.append(self.steering.step)
-        self.heard.append((self.steering.step, self.steering.agree(self.sea["tide"]), self.sea["inflow"]))
 
 
 def test_per_step_is_refused_at_the_declaration():

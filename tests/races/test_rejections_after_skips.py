@@ -11,11 +11,11 @@ from livesteer.rank.commands.commands import Commands
 from tests.past.ponds import DEPTH, Pond, reach
 from tests.past.ponds import resume as resume_pond
 from tests.races.support import steer
-from tests.races.test_plans_and_pauses import Tidal
-from tests.races.test_resumes import Lingering, close_with, last_seen, resume_to, saved
-from tests.races.test_schedules import done, run_to
 from tests.simulator.forks import check_rejections
 from tests.simulator.loop import Violation
+from tests.support.races.plans_and_pauses import Tidal
+from tests.support.races.resumes import Lingering, close_with, last_seen, resume_to, saved
+from tests.support.races.schedules import done, run_to
 
 
 def cancel_too_late(boot):

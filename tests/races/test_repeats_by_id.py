@@ -7,11 +7,10 @@ import pytest
 
 from livesteer import Field
 from tests.races.support import restart_ranks, steer
-from tests.races.test_agreement import group
-from tests.races.test_schedules import done, run_to
 from tests.simulator.toy import Toy
-
-WRITE = "wells", "set", {"field": "flow", "value": 7, "ids": [1, 4]}
+from tests.support.races.agreement import group
+from tests.support.races.repeats_by_id import WRITE, flowing
+from tests.support.races.schedules import done, run_to
 
 
 class Wells(Toy):
@@ -36,10 +35,6 @@ class Wells(Toy):
 class Renumbered(Wells):
     def ids(self):
         return self.rank * len(self.places) + np.arange(len(self.places))
-
-
-def flowing(job):
-    return sorted(np.concatenate([it.places[it.flow > 0] for it in job.ranks]))
 
 
 @pytest.mark.parametrize("how", ["alone", "group", "scheduled"])

@@ -5,8 +5,8 @@ from __future__ import annotations
 import pytest
 
 from tests.races.support import restart_ranks
-from tests.races.test_resumes import last_seen, resume_to
-from tests.races.test_schedules import Timed, actions, done, run_to, widen_at
+from tests.support.races.resumes import last_seen, resume_to
+from tests.support.races.schedules import Timed, actions, done, run_to, widen_at
 
 
 @pytest.mark.parametrize("ahead", [-1, 0])

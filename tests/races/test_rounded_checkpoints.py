@@ -7,10 +7,10 @@ import pytest
 
 from livesteer import Field
 from tests.races.support import restart_ranks, steer
-from tests.races.test_agreement import group
-from tests.races.test_repeats_by_id import WRITE, flowing
-from tests.races.test_schedules import run_to
 from tests.simulator.toy import Toy
+from tests.support.races.agreement import group
+from tests.support.races.repeats_by_id import WRITE, flowing
+from tests.support.races.schedules import run_to
 
 REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 762: only 16 positions are kept")
 

@@ -9,9 +9,9 @@ import pytest
 
 import livesteer
 from livesteer.compat.rules import CURRENT
-from tests.races.test_drift import APART
-from tests.races.test_schedules import done
 from tests.simulator.toy import Toy
+from tests.support.races.drift import APART
+from tests.support.races.schedules import done
 
 TIMES, VALUES = [10, 20.05, 30, 40, 50.05, 60.1, 80], [0, 5, 5, 1, 2, 1, 7]
 STEPS = np.arange(100, 900)

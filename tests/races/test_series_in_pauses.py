@@ -5,8 +5,8 @@ from __future__ import annotations
 import pytest
 
 from tests.races.support import steer
-from tests.races.test_plans_and_pauses import Forced
-from tests.races.test_schedules import done
+from tests.support.races.plans_and_pauses import Forced
+from tests.support.races.schedules import done
 
 
 @pytest.fixture

@@ -14,9 +14,9 @@ from livesteer.front import tokens
 from livesteer.model.entries import Command
 from livesteer.model.monitors import Monitor, Monitors
 from tests.races.support import restart_ranks
-from tests.races.test_resumes import resume_to
-from tests.races.test_schedules import Timed, done, run_to
 from tests.simulator.toy import PATCHES
+from tests.support.races.resumes import resume_to
+from tests.support.races.schedules import Timed, done, run_to
 
 PROBE = ("row", "probe", {"field": "level", "at": (0.5, 0.5)})
 FOREVER = [0, 1e6], [5, 6]

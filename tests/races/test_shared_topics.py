@@ -8,9 +8,9 @@ import pytest
 
 from livesteer.budget.scheduler import Scheduler
 from livesteer.gateway.admission import Admission
-from tests.races.test_subscriptions import LANES, gaps, watching
 from tests.simulator.seams import watch
 from tests.simulator.traffic import Team
+from tests.support.races.subscriptions import LANES, gaps, watching
 
 
 @pytest.mark.parametrize(("lane", "anns_every"), [("", 1), ("boundary", 1), *[(it, 10) for it in LANES]])

@@ -11,9 +11,9 @@ import pytest
 from livesteer.budget.controller import Controller
 from livesteer.rank.boundary.boundary import Boundary
 from tests.races.support import restart_ranks
-from tests.races.test_end_step import Basin, _draw_call, basin, check_every_dt, check_same_states  # noqa: F401
-from tests.races.test_gathering import NEAR
 from tests.simulator.seams import watch
+from tests.support.races.end_step import Basin, _draw_call, basin, check_every_dt, check_same_states  # noqa: F401
+from tests.support.races.gathering import NEAR
 
 # ruff: noqa: F811
 

@@ -6,18 +6,7 @@ from collections import Counter
 
 from livesteer.model.errors import Unavailable
 from tests.races.support import acked, answered, outcome
-
-
-def places(users):
-    peers = [(peer, user.run.session.gateways.link) for user in users for peer in user.run.session.gateways.peers]
-    return [peer.place.address for peer, link in peers if link and peer.link is link]
-
-
-def keep_asking(world, users, seconds):
-    for _ in range(round(seconds / 0.25)):
-        for user in users:
-            user.ask("probe")
-        world.run(0.25)
+from tests.support.races.spreading import keep_asking, places
 
 
 def test_clients_are_where_they_began_after_each_gateway_has_failed(boot):

@@ -12,10 +12,10 @@ from livesteer.gateway.command_bills import EXPENSIVE_DEPTH_S
 from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded
 from tests.races.support import acked, outcome, steer
-from tests.races.test_commands import Heavy
 from tests.simulator.checks import logged
 from tests.simulator.toy import Knobbed
 from tests.support import unmet
+from tests.support.races.commands import Heavy
 
 COST_S = 2e-4  # the budget pays for about six a step
 

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import math
-from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -14,26 +13,8 @@ from livesteer.rank.publishing.publisher import Publisher
 from livesteer.wire import api, tree
 from livesteer.wire.tree import FOLLOWED_S
 from tests.races.support import outcome
-from tests.races.test_accounts import Binding
-
-LANES = ["", "boundary"]
-
-
-def watching(user, view="sum", pause_s=0.0, **options):
-    """The list that its replies will be put in."""
-    replies = []
-
-    async def follow():
-        async for reply in user.run["row"].subscribe(view, field="level", **options):
-            replies.append(reply)
-            await asyncio.sleep(pause_s)
-
-    user.process.create_task(follow())
-    return replies
-
-
-def gaps(replies):
-    return [new.step - old.step for old, new in pairwise(replies)]
+from tests.support.races.accounts import Binding
+from tests.support.races.subscriptions import LANES, gaps, watching
 
 
 @pytest.mark.parametrize("lane", LANES)

@@ -11,8 +11,8 @@ import pytest
 import livesteer
 from livesteer.rank.boundary.boundary import Frame
 from tests.races.support import answered, outcome, restart_ranks, steer
-from tests.races.test_objects import Gauged
 from tests.simulator.toy import PATCHES, InPlace, Lazy, Toy
+from tests.support.races.objects import Gauged
 
 
 @pytest.fixture(params=["", "boundary"], ids=["frames", "boundary"])

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from tests.races.test_hung_runs import Migrating, Plate, Private, assert_readable, start
+from tests.support.races.hung_runs import Migrating, Plate, Private, assert_readable, start
 
 
 @pytest.mark.parametrize("stations", [0, 2])

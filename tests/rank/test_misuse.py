@@ -1,8 +1,6 @@
 """A modeller's mistakes get an error that names the cause, and the reference's examples run."""
 
 import subprocess
-import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,50 +11,7 @@ from livesteer import Field, Param, UsageError
 from livesteer.launch import LocalCluster
 from tests.examples.support import blocks
 from tests.support import wait_until
-
-MESH = {"domain": (0, 0, 2, 1), "cells": (8, 4), "fields": {"u": "m"}}
-
-
-class Threads:
-    """One rank of a communicator of threads."""
-
-    def __init__(self, rank, slots, barrier):
-        self.rank, self.size, self._slots, self._barrier = rank, len(slots), slots, barrier
-
-    def _share(self, value):
-        self._slots[self.rank] = value
-        self._barrier.wait()
-        everyones = list(self._slots)
-        self._barrier.wait()
-        return everyones
-
-    def minimum(self, values):
-        values[:] = np.min(self._share(values.copy()), axis=0)
-
-    def broadcast(self, data, root):
-        return self._share(data)[root]
-
-
-def on_three_ranks(at_step, agree=True, steps=30):
-    """Runs `at_step(steering, rank, step)` before each boundary. Returns each rank's error, or its last step."""
-    slots, barrier = [None] * 3, threading.Barrier(3, timeout=60)
-
-    def rank_main(rank):
-        try:
-            with livesteer.attach(Threads(rank, slots, barrier)) as steering:
-                for step in range(1, steps + 1):
-                    time.sleep(0.01)
-                    step = at_step(steering, rank, step) or step
-                    if agree:
-                        steering.agree(1.0)
-                    steering.apply(step)
-                    steering.publish(step, 0.0)
-        except UsageError as error:
-            return str(error)
-        return step
-
-    with ThreadPoolExecutor(3) as threads:
-        return list(threads.map(rank_main, range(3)))
+from tests.support.rank.misuse import MESH, keep_stepping, on_three_ranks
 
 
 def flush(target, amount: float = 1.0):
@@ -153,18 +108,6 @@ def test_a_wrong_layout_or_array_is_refused_at_once(mistake, cause):
 def cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("misuse"), nodes=1, saltmarsh=None) as cluster:
         yield cluster
-
-
-def keep_stepping(steering, change, steps=10**9):
-    def advance():
-        time.sleep(0.03)
-        change()
-        steering.agree(1.0)
-        steering.apply(steering.step + 1)
-        steering.publish(steering.step, 0.0)
-        return steering.step >= steps
-
-    wait_until(advance)
 
 
 @pytest.mark.parametrize(

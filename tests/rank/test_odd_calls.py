@@ -9,7 +9,7 @@ from livesteer.model.entries import Command, Entry, Progress, Script, chain, gen
 from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
-from tests.rank.objects.test_values import steered  # noqa: F401
+from tests.support.rank.objects.values import steered  # noqa: F401
 
 
 @pytest.mark.parametrize("step", [np.int32(32768), np.uint64(1), np.int16(1)])

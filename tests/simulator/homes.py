@@ -34,8 +34,8 @@ from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import Unavailable
-from tests.launch.test_moving import Log
 from tests.ports import free_ports
+from tests.support.launch.moving import Log
 
 MACHINES = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 SHARED = "shared"

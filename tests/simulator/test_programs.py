@@ -16,9 +16,9 @@ from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Verdicts
 from livesteer.rank.log.ending import Sealer
 from livesteer.rank.log.repeats import Repeats
-from tests.past import test_branches
 from tests.simulator.program_trial import run_program_trial
 from tests.simulator.trial import Result
+from tests.support.past.branches import check_no_monitor_yields_to_the_budget_before_the_end
 
 # Any change of timing gives a seed another story, so a batch goes on until it has reached all that it must.
 SEEDS_MIN, SEEDS_MAX = 15, 200  # `python -m tests.simulator --programs` runs any number.
@@ -109,7 +109,7 @@ def test_solvers_that_end_a_step_in_one_call_reach_the_code_that_only_they_use(m
 def test_a_branch_with_an_end_reaches_the_code_that_only_it_uses(monkeypatch):
     unreached = watch_calls(monkeypatch, pauses)
     assert unreached >= BRANCH_END_ONLY
-    test_branches.test_no_monitor_yields_to_the_budget_before_the_end()
+    check_no_monitor_yields_to_the_budget_before_the_end()
     assert not unreached & BRANCH_END_ONLY
 
 

@@ -15,6 +15,8 @@ ROOT = Path(__file__).parents[2]
 SOLVERS = ROOT / "tests" / "solvers"
 PROGRAMS = ROOT / "tests" / "programs"
 
+pytest.register_assert_rewrite(*(f"{__name__}.{it.name}" for it in Path(__file__).parent.iterdir() if it.is_dir()))
+
 
 def new_key() -> dict[str, str]:
     """The header that names an HTTP command."""

@@ -13,29 +13,7 @@ from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
 from tests.support.jobs import Job, connect, patiently, replayed
-
-
-def start(site, gateways, *options):
-    site.init("--budget", 0.5, "--gateway-hosts", ",".join(["127.0.0.1"] * gateways), *options)
-    return start_roles(site)
-
-
-def start_roles(site):
-    cluster = load_cluster(site.folder)
-    counts = {"log": len(cluster.log.peers), "gateway": len(cluster.gateways), "station": 1}
-    roles = [
-        site.role(kind, "--index", index, name=f"{kind}{index}") for kind in counts for index in range(counts[kind])
-    ]
-    return [*roles, site.role("agent")]
-
-
-def add(job, step, run, amount):
-    """While the solver stands at that step."""
-    job.reach(step)
-    ticket = run["water"].add("level", amount)
-    job.leave(step)
-    assert ticket.wait().status == "applied"
-    return ticket
+from tests.support.system.backup import add, start, start_roles
 
 
 def test_a_run_moves_between_hosts_stores_and_folders_with_every_command(site):

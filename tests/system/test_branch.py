@@ -11,8 +11,8 @@ from livesteer.launch.local import LocalCluster
 from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
 from tests.support.jobs import Job, connect, replayed
+from tests.support.system.backup import add, start, start_roles
 from tests.system.support import LIVESTEER, PATIENT, PROBLEM, TIMEOUT_S, running, saltmarsh, wait_for_step
-from tests.system.test_backup import add, start, start_roles
 
 
 def test_a_demos_branch_undoes_a_command_and_runs_beside_its_parent(site):

@@ -7,7 +7,6 @@ import signal
 import subprocess
 import sys
 from contextlib import ExitStack
-from pathlib import Path
 
 import psutil
 
@@ -17,6 +16,7 @@ from livesteer.launch.process_list import started_at
 from livesteer.log import read_script
 from livesteer.model.cluster import load_cluster
 from tests.support import ROOT, wait_until
+from tests.support.system.deployment import in_a_slurm_job
 from tests.system.support import CHURN, LIVESTEER, TIMEOUT_S, ps, running, wait_for_step
 
 
@@ -67,20 +67,6 @@ def test_roles_run_from_copies_of_the_folder_under_supervision_and_tls(tmp_path,
             assert process.wait(TIMEOUT_S) == 0
             assert "Traceback" not in (tmp_path / name).read_text()
         assert started_at(last) is None
-
-
-def in_a_slurm_job(home, port, addresses):
-    """The environment of a job that was submitted with --export, on nodes whose names are not their addresses."""
-    for folder in ("bin", "shm"):
-        (home / folder).mkdir()
-    for name in ("srun", "scontrol"):
-        stand_in = Path(__file__).with_name(f"fake_{name}.py")
-        (home / "bin" / name).write_text(f'#!/bin/sh\nexec "{sys.executable}" "{stand_in}" "$@"\n')
-        (home / "bin" / name).chmod(0o700)
-    (home / "bin" / "squeue").symlink_to(shutil.which("true"))
-    env = os.environ | {"PATH": f"{home / 'bin'}:{os.environ['PATH']}", "SLURM_EXPORT_ENV": "PATH,HOME"}
-    env |= {"SHM": str(home / "shm"), "PORT": str(port), "CELL_SIZE": "1", "RUN": "run"}
-    return env | {"ADDRESSES": " ".join(addresses)}
 
 
 def test_the_slurm_script_starts_no_simulation_that_could_not_be_steered(tmp_path, hosts):

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from tests.support import ROOT
-from tests.system.test_deployment import in_a_slurm_job
+from tests.support.system.deployment import in_a_slurm_job
 
 SRUN = 'echo "cpus=${SRUN_CPUS_PER_TASK:-} $*" >> calls'
 LIVESTEER = f"""case $1 in

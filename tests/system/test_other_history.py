@@ -6,7 +6,7 @@ import pytest
 
 from livesteer.rank.log.takeover import attempt_in
 from tests.support.jobs import Job, connect
-from tests.system.test_backup import add, start
+from tests.support.system.backup import add, start
 
 
 @pytest.mark.parametrize("folder", ["run", "elsewhere"])

@@ -15,9 +15,9 @@ from livesteer.launch.local import LocalCluster
 from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
 from tests.support.jobs import Job, connect
+from tests.support.system.backup import start, start_roles
+from tests.support.system.names_after_a_restore import restored
 from tests.system.support import PATIENT, PROBLEM, TIMEOUT_S
-from tests.system.test_backup import start, start_roles
-from tests.system.test_names_after_a_restore import restored
 
 NOTE = "=HYPERLINK(1) <b>[red]é\x1b[2J\n" + "é" * 4000
 

@@ -18,8 +18,8 @@ from livesteer.model.cluster import load_cluster
 from livesteer.wire import secure
 from tests.support import wait_until
 from tests.support.jobs import Job, connect, patiently
+from tests.support.system.backup import start, start_roles
 from tests.system.support import PATIENT, PROBLEM, TIMEOUT_S, wait_for_step
-from tests.system.test_backup import start, start_roles
 
 SALTMARSH = ["saltmarsh", "--resume"]
 FIELDS = ["level", "u", "v", "bed"]

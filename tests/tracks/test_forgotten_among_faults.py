@@ -11,8 +11,8 @@ import pytest
 from livesteer import SteeringError
 from livesteer.tracks import windows
 from tests.past.ponds import reach
-from tests.simulator.test_tracks import ORDERS, MeetingSea, Sea, begin, check, define, read
 from tests.simulator.world import Shape, World
+from tests.support.simulator.tracks import ORDERS, MeetingSea, Sea, begin, check, define, read
 
 
 async def turn_over(run, name):

@@ -14,9 +14,9 @@ import pytest
 from livesteer import BadRequest, Incomplete, SteeringError
 from livesteer.gateway import track_store
 from livesteer.tracks import interim, sheet
-from tests.simulator.test_tracks import ORDERS, SHAPE, MeetingSea, Sea, check
 from tests.simulator.trial import Trial, random_shape
 from tests.simulator.world import Shape, World
+from tests.support.simulator.tracks import ORDERS, SHAPE, MeetingSea, Sea, check
 
 
 @pytest.fixture(autouse=True)

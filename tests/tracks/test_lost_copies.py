@@ -16,8 +16,8 @@ from livesteer.gateway.tracks import Tracks
 from livesteer.rank.monitors import tracks as rank_tracks
 from livesteer.tracks import finals, shares, windows
 from tests.past.ponds import end, leave_only_gateways, reach
-from tests.simulator.test_tracks import Sea, begin, check, define, read
 from tests.simulator.world import Shape, World
+from tests.support.simulator.tracks import Sea, begin, check, define, read
 
 
 async def refuse(*_):

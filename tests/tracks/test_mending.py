@@ -12,9 +12,9 @@ from livesteer import Incomplete
 from livesteer.gateway import track_copies
 from livesteer.tracks import shares
 from tests.past.ponds import end, reach
-from tests.past.test_keeping import collect
-from tests.simulator.test_tracks import MeetingSea, Sea, begin, check, read
 from tests.simulator.world import Shape, World
+from tests.support.past.keeping import collect
+from tests.support.simulator.tracks import MeetingSea, Sea, begin, check, read
 
 EXTREMES = "peak", "low", "arrival", "fine"
 

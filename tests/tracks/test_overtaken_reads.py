@@ -15,9 +15,9 @@ from livesteer.gateway.tracks import Tracks
 from livesteer.tracks import windows
 from livesteer.tracks.windows import FORGOTTEN_MAX
 from tests.past.ponds import POND, leave_only_gateways, pour, reach, resume
-from tests.past.test_records import do, start
-from tests.simulator import test_tracks as tracks
 from tests.simulator.world import Shape, World
+from tests.support.past.records import do, start
+from tests.support.simulator import tracks
 
 
 @contextmanager

@@ -15,9 +15,9 @@ import livesteer
 from livesteer.log import export_run
 from tests.log.released import tidal
 from tests.log.released.readings import read_past
-from tests.log.test_released import adopted, read, unpack
 from tests.support import wait_until
 from tests.support.deployment import deployment
+from tests.support.log.released import adopted, read, unpack
 
 CHECKPOINTS = ["", "plain1.json", "together2.json", "plain2.json"]  # The first two lie before the skipped command.
 

@@ -10,7 +10,7 @@ from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
-from tests.rank.objects.test_values import steered  # noqa: F401
+from tests.support.rank.objects.values import steered  # noqa: F401
 
 
 @pytest.mark.parametrize(("after_step", "ghost"), [(None, 0), (0, 1)])

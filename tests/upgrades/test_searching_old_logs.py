@@ -16,7 +16,7 @@ from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.log.records import seal_bytes
 from livesteer.log.script import WholeLog
 from livesteer.wire import api, codec
-from tests.log.test_released import unpack
+from tests.support.log.released import unpack
 
 
 async def opened(name, folder):

@@ -5,47 +5,18 @@ import copy
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from livesteer import commands
 from livesteer.commands import handlers
-from livesteer.compat.rules import CURRENT
 from livesteer.model import params
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
-from livesteer.model.parts import Layout, MeshPart, Packed
+from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import interior
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
+from tests.support.views.commands import Target, as_bound, declared
 from tests.views.meshes import Cloud, Mesh, carried
-
-
-class Target(dict):
-    rules = CURRENT
-
-    def __init__(self, spec, part):
-        self.spec, self._part, self.edited = spec, part, []
-
-    @property
-    def layout(self):
-        return self._part.layout
-
-    def array(self, field):
-        return self._part.fields[field]
-
-    def part(self):
-        return self._part
-
-    def announce(self, field, rows):
-        pass
-
-    def edit(self, field, rows, announced):
-        self.edited += rows.tolist()
-        return self._part.fields[field]
-
-
-def declared(spec):
-    return replace(spec, commands={name: command for name, (command, _) in commands.builtin_commands(spec).items()})
 
 
 def apply(spec, parts, name, upload=None, **args):
@@ -60,18 +31,6 @@ def apply(spec, parts, name, upload=None, **args):
 
 def everything(storage):
     return np.concatenate([array.ravel() for array in storage])
-
-
-def as_bound(spec, parts):
-    """Ranks hold patches of different sizes as lists. Only frames pack them."""
-    for part in parts:
-        for name, storage in part.fields.items():
-            if isinstance(storage, Packed):
-                rows = part.layout.row.tolist()
-                part.fields[name] = [np.zeros(1)] * (max(rows, default=0) + 1)
-                for patch, row in enumerate(rows):
-                    part.fields[name][row] = np.pad(interior(spec, part.layout, storage, patch, name), spec.ghosts)
-    return parts
 
 
 @pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}, {"ratio": 3}])

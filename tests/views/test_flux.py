@@ -9,8 +9,8 @@ import shapely
 from msgspec.structs import replace
 
 from livesteer.model.errors import BadRequest
+from tests.support.views.mesh_cases import plain
 from tests.views.meshes import Mesh, ask, on_nodes
-from tests.views.test_mesh_cases import plain
 
 
 def integral(mesh, vertices):

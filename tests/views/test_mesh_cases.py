@@ -5,28 +5,17 @@ import pytest
 from msgspec.structs import replace
 
 from livesteer.model.errors import BadRequest
-from livesteer.model.parts import Layout, MeshPart, Packed
+from livesteer.model.parts import MeshPart, Packed
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.stacks import read_field
 from livesteer.views.window import Window
 from tests.support import ROOT
+from tests.support.views.mesh_cases import plain
+from tests.support.views.mesh_views import same_samples, window_points
 from tests.views.meshes import Mesh, ask, on_nodes
-from tests.views.test_mesh_views import same_samples, window_points
 
 READ = []  # how many cells each call of `counted` was given
-
-
-def plain(cells, size, ranks, levels=1):
-    """A one-level square whose value is x + y * cells, in blocks dealt to ranks in order."""
-    spec = ObjectSpec("water", "mesh", 0, (0, 0, cells, cells), (cells, cells), levels, fields={"level": Field()})
-    lo = np.indices((cells // size,) * 2).reshape(2, -1).T[:, ::-1] * size
-    values = lo[:, :1, None] + np.arange(size) + (lo[:, 1:, None] + np.arange(size)[:, None]) * float(cells)
-    parts = []
-    for rank, mine in enumerate(np.array_split(np.arange(len(lo)), ranks)):
-        layout = Layout(np.zeros_like(mine), lo[mine], lo[mine] + size, np.arange(len(mine)))
-        parts.append(MeshPart(rank, layout, {"level": values[mine]}, {}))
-    return spec, parts
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from livesteer.model.region import Region
+from tests.support.views.mesh_views import same_samples, window_points
 from tests.views.meshes import FIELDS, Mesh, ask, on_nodes
 
 SHAPES = {
@@ -26,24 +27,6 @@ def world(request):
     mesh = Mesh([seed, len(shape)], **SHAPES[shape])
     nodes = [3, 40][seed]
     return mesh, on_nodes(mesh.spec, mesh.deal(2 * nodes + 1, bounds=len(shape) % 2 == seed), nodes)
-
-
-def same_samples(result, values, missing):
-    np.testing.assert_array_equal(result["value"], values)
-    assert ("mask" in result) == missing.any()
-    np.testing.assert_array_equal(result.get("mask", False), missing)
-
-
-def window_points(mesh, region, shape, axis="z", offset=None):
-    bounds, dim = Region.parse(region or mesh.spec.domain).bounds, mesh.spec.dim
-    low, high = mesh.low.copy(), mesh.high.copy()
-    low[: len(bounds) // 2], high[: len(bounds) // 2] = np.reshape(bounds, (2, -1))
-    u, v = [index for index in range(dim) if index != "xyz".index(axis)]
-    points = np.empty((*shape, dim))
-    points[...] = (low + high) / 2 if offset is None else offset
-    points[..., u] = low[u] + (np.arange(shape[1]) + 0.5) * ((high[u] - low[u]) / shape[1])
-    points[..., v] = low[v] + (np.arange(shape[0])[:, None] + 0.5) * ((high[v] - low[v]) / shape[0])
-    return points
 
 
 def test_probe(world):

@@ -9,8 +9,8 @@ from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import View
 from livesteer.views.window import Window
+from tests.support.views.mesh_views import window_points
 from tests.views.meshes import HUGE, Mesh, ask, on_nodes
-from tests.views.test_mesh_views import window_points
 
 HIGHEST = f"{__name__}:Highest"
 COARSE = (0, (0, 0), (8, 8))

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import Field
+from tests.support.views.mesh_cases import plain
 from tests.views.meshes import Mesh, ask, on_nodes
-from tests.views.test_mesh_cases import plain
 
 
 def layer(*geometries):

@@ -7,7 +7,7 @@ import pytest
 import uvloop
 
 from livesteer.wire import resending
-from tests.wire.test_stripes import striped
+from tests.support.wire.stripes import striped
 
 RTO_MIN_US = 45
 

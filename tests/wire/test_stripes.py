@@ -1,43 +1,13 @@
 """Large messages spread over several connections."""
 
 import asyncio
-from contextlib import asynccontextmanager
 
 import numpy as np
 import uvloop
 
-from livesteer.model.cluster import Cluster
-from livesteer.wire import codec, link, secure, stripes
+from livesteer.wire import link
 from tests.front.fake import until
-
-KEYS = secure.tree_keys(Cluster("run", "secret", [], [], []))
-
-
-@asynccontextmanager
-async def striped():
-    """Both ends of a link with stripes, and the messages that the accepted one is given."""
-    accepted, got = [], []
-
-    def greet(end, greeting):
-        if greeting == "stripe":
-            return stripes.accept_for(accepted[0], end)
-        accepted.append(end)
-        end.bytes_max, end.on_message = link.MESSAGE_BYTES_MAX, lambda _, message: got.append(message)
-
-    listener = await secure.listen(
-        KEYS, "127.0.0.1:0", None, lambda: link.Link(codec.decoder(), greet, lambda _: None, accepted=True)
-    )
-    address = listener.address.replace("127.0.0.1", "localhost")  # which has no Unix socket
-    near = await link.dial(address, codec.decoder(), print, lambda _: None, KEYS)
-    near.send("link")
-    await until(lambda: accepted)
-    stripes.open_for(near, address, KEYS, "stripe")
-    await until(lambda: near.send_large)
-    try:
-        yield near, accepted[0], got
-    finally:
-        near.close()
-        listener.close()
+from tests.support.wire.stripes import striped
 
 
 def test_messages_of_any_size_arrive_whole_and_in_order():

@@ -8,8 +8,8 @@ import json
 import sys
 
 from tests.past.ponds import DEPTH, POND, SHUT, branch, in_doubt, pour, reach, resume, water
-from tests.past.test_records import alarms, do, start
 from tests.simulator.world import World
+from tests.support.past.records import alarms, do, start
 
 
 def stored(world, user):

@@ -14,7 +14,7 @@ from livesteer.model.entries import Command
 from livesteer.rank.bindings.binding import Binding
 from tests.frames.scene import DOMAIN, Scene, field
 from tests.rank.bindings.solver_styles import STYLES
-from tests.rank.publishing.test_last_step import Run
+from tests.support.rank.publishing.last_step import Run
 
 ADD = Command("water#0", "add", {"field": "level", "value": 5.0, "region": [0, 0, 1, 1]}, builtin=True, after_step=-1)
 

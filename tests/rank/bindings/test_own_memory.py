@@ -14,8 +14,8 @@ from livesteer import Field, Region, UsageError
 from livesteer.frames.arena import Arena
 from livesteer.model.pieces import make_pieces
 from tests.frames.scene import DOMAIN, Scene, field
-from tests.frames.test_frames import full
-from tests.rank.commands.test_writes import scene as steered
+from tests.support.frames.frames import full
+from tests.support.rank.commands.writes import scene as steered
 
 
 def add_one(mesh, name="level", box=DOMAIN):

@@ -9,7 +9,7 @@ import livesteer
 from livesteer.model.entries import FORMAT, Command, Entry, chain
 from livesteer.wire import codec
 from tests.commands.ranks import Ranks
-from tests.rank.boundary.test_quiet import run  # noqa: F401
+from tests.support.rank.boundary.quiet import run  # noqa: F401
 
 
 def reduced(*proposed):

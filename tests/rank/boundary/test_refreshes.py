@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from tests.races.support import answered
-from tests.races.test_schedules import run_to
 from tests.simulator.toy import Toy
 from tests.simulator.world import Shape, World
+from tests.support.races.schedules import run_to
 
 
 class TwoParts(Toy):

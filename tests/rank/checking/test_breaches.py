@@ -15,9 +15,10 @@ from livesteer.model.entries import FORMAT, Command, Script
 from livesteer.rank.checking.findings import Contract
 from livesteer.rank.checking.steering import CheckedSteering
 from livesteer.rank.log.opening import AttemptStart, LogSource
-from tests.rank.log.test_ledger import chained
-from tests.rank.test_misuse import Threads
 from tests.support import ROOT
+from tests.support.rank.checking.breaches import builtin, expect, water
+from tests.support.rank.log.ledger import chained
+from tests.support.rank.misuse import Threads
 
 SIDE = 600  # The ordinary audits would take many steps to read so many cells.
 
@@ -45,27 +46,6 @@ def run(solver, *commands, steps=6):
     with ThreadPoolExecutor(2) as threads:
         (error,) = set(threads.map(rank_main, range(2)))
     return error
-
-
-def expect(error, contract, *evidence):
-    if contract is None:
-        assert error == ""
-    else:
-        assert f'"{contract.title}" is broken' in error and contract.value in error, error
-        assert all(it in error for it in evidence), error
-
-
-def water(steering, rank, side=4, ghosts=0, **fields):
-    """Two patches a rank."""
-    fields = fields or {"h": Field(writable=True)}
-    mesh = steering.mesh("water", domain=(0, 0, 4, 1), cells=(4 * side, side), fields=fields, ghosts=ghosts)
-    lefts = [(2 * rank + it) * side for it in (0, 1)]
-    mesh.set_layout([0, 0], [(it, 0) for it in lefts], [(it + side, side) for it in lefts])
-    return mesh
-
-
-def builtin(name, **args):
-    return Command("water#0", name, {"field": "h", **args}, builtin=True, format=FORMAT)
 
 
 def test_the_manual_has_a_row_for_each_contract():

@@ -13,9 +13,9 @@ from livesteer.model.entries import FORMAT, Command, Script
 from livesteer.rank.checking.findings import Contract
 from livesteer.rank.checking.steering import CheckedSteering
 from livesteer.rank.log.opening import AttemptStart, LogSource
-from tests.rank.checking.test_breaches import builtin, expect, water
-from tests.rank.log.test_ledger import chained
-from tests.rank.test_misuse import Threads
+from tests.support.rank.checking.breaches import builtin, expect, water
+from tests.support.rank.log.ledger import chained
+from tests.support.rank.misuse import Threads
 
 
 def run(solver, *commands):

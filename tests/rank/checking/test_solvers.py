@@ -9,8 +9,8 @@ import pytest
 
 import livesteer
 from tests.embed.support import EXAMPLES, HERE, SYSTEM_PATH, config, run
-from tests.embed.test_examples import start
 from tests.support import ROOT, SOLVERS, wait_until
+from tests.support.embed.examples import start
 
 PASSED = "LIVESTEER_CHECK: found no breach"
 STENCIL = EXAMPLES / "stencil.py"

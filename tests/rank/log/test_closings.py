@@ -13,10 +13,10 @@ import numpy as np
 import pytest
 
 import livesteer
-from tests.rank.log.test_endings import step
 from tests.support import SOLVERS
 from tests.support.deployment import Deployment, deployment, earlier_release, until
 from tests.support.jobs import Job, applied, connect, patiently, replayed
+from tests.support.rank.log.endings import step
 
 
 @pytest.mark.parametrize("drain_step", [100, 99])

@@ -18,8 +18,9 @@ from livesteer import Field, Param, UsageError
 from livesteer.launch import LocalCluster
 from livesteer.wire import bulk
 from tests.log.members import etcd_pid
-from tests.rank.test_misuse import MESH, keep_stepping
 from tests.support import wait_until
+from tests.support.rank.log.endings import step
+from tests.support.rank.misuse import MESH
 
 
 @pytest.fixture
@@ -69,10 +70,6 @@ def cluster(tmp_path, request, settings):
 
 def attach(cluster, **options):
     return livesteer.attach(**{"folder": cluster.folder, "node": "node0"} | options)
-
-
-def step(steering):
-    keep_stepping(steering, lambda: None, steps=0)
 
 
 def connect(cluster, steering):

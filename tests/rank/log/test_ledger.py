@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from livesteer.frames.mailbox import END, Mailbox
-from livesteer.model.entries import ENTRY_BYTES_MAX, Blob, Command, Entry, chain, genesis, short_hash
+from livesteer.model.entries import ENTRY_BYTES_MAX, Blob, Command, genesis, short_hash
 from livesteer.rank.log.ledger import Ledger
-from livesteer.wire import codec
+from tests.support.rank.log.ledger import chained
 
 COUNT = 9
 
@@ -18,11 +18,6 @@ def write(value, **others):
     return Command(
         "water#0", "add", {"field": "a", "value": value, "region": [0.0, 0.0, 1.0, 1.0]}, builtin=True, **others
     )
-
-
-def chained(commands):
-    digest = genesis("run")
-    return [Entry(at, body, digest := chain(digest, body)) for at, body in enumerate(map(codec.encode, commands), 1)]
 
 
 def log(odd_one=None):

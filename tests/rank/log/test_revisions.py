@@ -9,8 +9,8 @@ from livesteer.model.entries import FORMAT, Command, Script
 from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire.receipts import ACTIONS
-from tests.rank.log.test_ledger import chained
 from tests.support import wait_until
+from tests.support.rank.log.ledger import chained
 
 
 def test_each_revision_is_in_the_ring_or_is_sent_until_a_gateway_takes_it(tmp_path):

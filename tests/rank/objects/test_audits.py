@@ -13,7 +13,7 @@ from livesteer.rank.objects import audit, objects
 from livesteer.rank.publishing import publisher
 from livesteer.views.points import matching
 from tests.frames.scene import KEY, Scene, field
-from tests.rank.publishing.test_last_step import Run
+from tests.support.rank.publishing.last_step import Run
 
 BOUNDS = np.array([np.nan, 1, 1, 1, 1, 1])  # the first patch holds a NaN
 

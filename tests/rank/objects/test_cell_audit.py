@@ -13,10 +13,10 @@ from livesteer.model.blueprint import topology_of
 from livesteer.model.topology import Verdict
 from livesteer.model.view import TooSoon
 from livesteer.rank.objects.copies import audit
-from tests.rank.test_misuse import Threads
 from tests.support import unmet
+from tests.support.rank.misuse import Threads
+from tests.support.views.cells.views import drawn
 from tests.views.cells.meshes import Run, make_mesh, plane
-from tests.views.cells.test_views import drawn
 
 
 def audited(topologies, has_vertex_fields=True):

@@ -1,10 +1,8 @@
 """No value that a client sends or the code assigns may end a run, or make its resume or its replay differ from it."""
 
 import json
-import os
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import ClassVar
 
@@ -18,9 +16,11 @@ from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
-from tests.examples.support import ROOT, finish, simulation
-from tests.rank.test_misuse import MESH, keep_stepping, on_three_ranks
-from tests.support import wait_until
+from tests.examples.support import finish, simulation
+from tests.support.rank.misuse import MESH, on_three_ranks
+from tests.support.rank.objects.values import steered  # noqa: F401
+
+# ruff: noqa: F811
 
 SLIVER = {"type": "Polygon", "coordinates": [[[0, 0], [1e-200, 1e-200], [1, 0.5], [1e-310, 1]]]}
 VALUES = {
@@ -151,25 +151,6 @@ def test_a_handlers_mistake_is_named_and_the_run_goes_on(caplog, work, cause):
     revision, outcome = codec.decode(steering.checkpoint())["outcomes"]
     assert revision == outcome | {"revised": True}
     assert cause in caplog.text and (outcome["index"], outcome["status"]) == (1, "failed")
-
-
-@pytest.fixture
-def steered(tmp_path, monkeypatch):
-    """A simulation in this process, and a way to step it while a client does something."""
-    monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=os.pathsep)
-    with LocalCluster(tmp_path, nodes=1, saltmarsh=None) as cluster, ThreadPoolExecutor(1) as pool:
-        steering = livesteer.attach(folder=cluster.folder, node="node0")
-
-        def client(work):
-            with livesteer.connect(cluster.connection, timeout=60) as run:
-                return work(run)
-
-        def step_during(work, change=lambda: None):
-            done = pool.submit(client, work)
-            wait_until(lambda: keep_stepping(steering, change, steps=0) or done.done())
-            return done.result()
-
-        yield steering, step_during
 
 
 class Odd(livesteer.View):
