@@ -54,6 +54,8 @@ logger = logging.getLogger(__name__)
 
 
 class Agent:
+    """One node's steering process. It owns the node's parts, and passes messages between them and the station."""
+
     def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
         self.cluster = cluster
         self.node = node

@@ -38,6 +38,8 @@ class Later(Abort):
 
 
 class Answerer:
+    """Evaluates a batch of queries on the ranks' frames. `services` answer those that are about the node itself."""
+
     def __init__(self, node: str, frames: NodeFrames, frames_are_rare: Callable[[], bool] = bool) -> None:
         self.services: dict[str, Service] = {}  # They are listed by their views' paths.
         self.answered = self.lost = 0

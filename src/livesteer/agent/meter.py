@@ -30,6 +30,8 @@ _HALO_STEP_S_MIN = 0.005
 
 
 class Meter:
+    """Charges the agent's CPU time to the cores that it used, and says how fast bulk data may go."""
+
     def __init__(self, ranks: NodeRanks, shared: bool | None, other_folders: Sequence[Path] = ()) -> None:
         self.shared = shared is not False  # the agent has no core of its own
         self.spares_halos = False  # ranks with cores to themselves would be held up by a wake just after a boundary

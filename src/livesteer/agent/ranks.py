@@ -36,6 +36,8 @@ _SHORTAGES = {tree.SHORT: board.SHORT_UNTIL, tree.HOGGED: board.HOGGED_UNTIL, tr
 
 
 class NodeRanks:
+    """What the agent knows of its ranks. `board` is the memory that all share, and each has an outbox of its own."""
+
     def __init__(self, folder: Path, gateways: int) -> None:
         self.board: Board | None = None
         self.outboxes: dict[int, Outbox] = {}  # Each rank has one.

@@ -81,6 +81,8 @@ class Job(Struct, eq=False, gc=False):
 
 
 class Scheduler:
+    """Admits each user's requests as their account allows. `_ledgers` has the accounts, for three kinds of request."""
+
     def __init__(self, depth_s: float, expensive_depth_s: float) -> None:
         self.weights = Weights()
         self._expensive = Ledger(expensive_depth_s)

@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 
 class Follower:
+    """One subscription. It is open on `link`, and `_waiting` has the updates that the caller has not yet taken."""
+
     def __init__(self, session: Session, request: api.Subscribe, timeout_s: float, status_timeout_s: float) -> None:
         updates.check_every(request.every)
         self.link: Link | None = None  # on which it is open

@@ -87,6 +87,8 @@ class Peer:
 
 
 class Gateways:
+    """A client's links to the gateways. `link` is the one on which it now sends."""
+
     def __init__(
         self,
         places: list[Place],

@@ -68,6 +68,8 @@ class PendingCommand:
 
 
 class Pipeline:
+    """One client's unsettled commands. Those in `_waiting` have no number yet, and those in `_flight` do."""
+
     def __init__(self, gateways: Gateways, ids: Iterator[int], random: Random) -> None:
         self._gateways = gateways
         self._ids = ids

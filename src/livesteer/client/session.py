@@ -102,6 +102,8 @@ class Opening(PendingRequest):
 
 
 class Session:
+    """Sends a client's requests, and repeats them after a failover. `_calls` has those that are unanswered."""
+
     def __init__(self, places: list[Place], token: str, random: Random) -> None:
         self.places = places
         self.token = token

@@ -91,6 +91,8 @@ class RankFrame(Struct, eq=False, gc=False):
 
 
 class RankReader:
+    """Maps one rank's shared memory, and caches the arrays and tables that its frames name."""
+
     def __init__(self, path: Path, rank: int) -> None:
         self.rank = rank
         fd = self.fd = os.open(path, os.O_RDWR)

@@ -273,6 +273,8 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
 
 class Connections:
+    """All of a gateway's client connections, which are in `open`, and the memory that they hold."""
+
     def __init__(
         self,
         gateway: Gateway,

@@ -54,6 +54,8 @@ class _Screen:
 
 
 class GisRoutes:
+    """The HTTP handlers for maps. `_screens` keeps the windows from which the current bursts of tiles are drawn."""
+
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
         self._screens: dict[tuple[layers.Layer, int], _Screen] = {}  # by zoom

@@ -40,6 +40,8 @@ class Writer(Protocol):
 
 
 class Outlet:
+    """Sends one connection's updates. `_echoes` has the probes that its client has yet to answer."""
+
     def __init__(self, connection: Connection, writer: Writer) -> None:
         self._connection = connection
         self._writer = writer

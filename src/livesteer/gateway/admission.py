@@ -46,6 +46,8 @@ _TOO_MUCH = "more is being asked than can be served"
 
 
 class Admission:
+    """Decides when each query may go to the nodes. Until then it waits in `lines`."""
+
     def __init__(self, run_state: RunState, gateways: int) -> None:
         self.scheduler = Scheduler(DEPTH_S, EXPENSIVE_DEPTH_S)
         self.lines: Lines[Flight] = Lines(_work_of)

@@ -57,6 +57,8 @@ class BlobSummary(NamedTuple):
 
 
 class BlobStore:
+    """Keeps large arrays on this gateway's disk, and copies them to and from the other gateways."""
+
     def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path) -> None:
         self._cluster, self._log = cluster, log
         self._folder = Path(folder) / blobs.FOLDER

@@ -30,6 +30,8 @@ _BOUNDARY_BATCHES_MAX = 256  # So many in a step are well within what a node's b
 
 
 class Boarding:
+    """Batches admitted queries. For each lane it holds those that wait, and the timer that will send them."""
+
     def __init__(
         self, run_state: RunState, nodes: int, window: BoundaryWindow, send: Callable[[int, list[Flight]], None]
     ) -> None:

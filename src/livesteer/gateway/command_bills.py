@@ -53,6 +53,8 @@ class _Ran(NamedTuple):
 
 
 class CommandBills:
+    """Divides the time that the ranks measured among commands. `_ran` has those that await a measurement."""
+
     def __init__(self, cluster: Cluster, run_state: RunState) -> None:
         self.scheduler = Scheduler(DEPTH_S, EXPENSIVE_DEPTH_S)
         self._cluster = cluster

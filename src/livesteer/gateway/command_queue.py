@@ -86,6 +86,8 @@ class _Waiting(NamedTuple):
 
 
 class CommandQueue:
+    """Paces commands. They wait in `_lines`, and stay in `_open` from when they are logged until they apply."""
+
     def __init__(self, log: CommandLog, run_state: RunState, bills: CommandBills) -> None:
         self._log = log
         self._run_state = run_state

@@ -75,6 +75,8 @@ class Owner(Protocol):
 
 
 class Flights:
+    """Merges the answers to queries that have been sent, which are in `open`, and decides when each is done."""
+
     def __init__(
         self, run_state: RunState, tallies: Tallies, lanes: Lanes, counters: Counter[str], owner: Owner
     ) -> None:

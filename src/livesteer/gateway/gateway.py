@@ -58,6 +58,8 @@ logger = logging.getLogger(__name__)
 
 
 class Gateway:
+    """The process that serves clients. It owns the log, the tree's links, and a part for each kind of request."""
+
     def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path, listen: str | None = None) -> None:
         self.cluster = cluster
         self.index = index

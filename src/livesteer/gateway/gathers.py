@@ -66,6 +66,8 @@ class _Teller(asyncio.Protocol):
 
 
 class Gathers:
+    """Starts, renews and ends gathers. It keeps the nodes' addresses, and none of a gather's data."""
+
     def __init__(
         self,
         cluster: Cluster,

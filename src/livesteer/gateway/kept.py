@@ -65,6 +65,8 @@ class _Moment:
 
 
 class KeptMaps:
+    """Chooses and reads the stored map that a client asks for."""
+
     def __init__(self, run_state: RunState, past: Past, tracks: Tracks, store: TrackStore) -> None:
         self._run_state, self._past, self._tracks, self._store = run_state, past, tracks, store
 

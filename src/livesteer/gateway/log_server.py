@@ -26,6 +26,8 @@ _WATCH_S_MAX = 45.0  # for a step, where some ranks can't be heard; rank 0 gives
 
 
 class LogServer:
+    """Answers the requests with which rank 0 opens and closes an attempt."""
+
     def __init__(
         self,
         cluster: Cluster,

@@ -55,6 +55,8 @@ class _Step(Struct):
 
 
 class Persistent:
+    """Keeps the nodes' set of persistent queries up to date. `_steps` has the answers that are still incomplete."""
+
     def __init__(
         self, gateway: int, nodes: int, children: Children, run_state: RunState, tallies: Tallies, admission: Admission
     ) -> None:

@@ -38,6 +38,8 @@ logger = logging.getLogger(__name__)
 
 
 class Queries:
+    """Takes each query from its arrival to its response. `_parked` has those that wait for a step."""
+
     def __init__(self, cluster: Cluster, run_state: RunState, tallies: Tallies, counters: Counter[str]) -> None:
         self.admission = Admission(run_state, len(cluster.gateways))
         self.waits = Waits("queries")

@@ -36,6 +36,8 @@ def _outcome(receipt: Receipt, whole: bool) -> Outcome:
 
 
 class ReceiptCollector:
+    """Merges the ranks' reports of what became of each command, and hands each on once it can be saved."""
+
     def __init__(self, log: CommandLog, run_state: RunState, children: Children) -> None:
         self.on_whole: Callable[[Receipt], None] = lambda _: None
         self._log = log

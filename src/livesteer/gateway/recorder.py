@@ -35,6 +35,8 @@ logger = logging.getLogger(__name__)
 
 
 class Recorder:
+    """Saves commands' outcomes, and wakes those who wait for them. `broken` says why the log can't be trusted."""
+
     def __init__(self, log: CommandLog, run_state: RunState, children: Children, alone: bool) -> None:
         self.broken = log.refusal  # why the log can't be trusted
         self.on_poke: Callable[[], None] = lambda: None

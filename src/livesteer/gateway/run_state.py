@@ -43,6 +43,8 @@ def _with_key(data: bytes) -> tuple[ObjectSpec, str]:
 
 
 class RunState:
+    """The one account of the run in a gateway. The stations' reports update it, and the other parts read it."""
+
     def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt = 0
         self.has_stations = bool(cluster.stations)

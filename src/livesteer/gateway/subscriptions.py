@@ -45,6 +45,8 @@ Ask = Callable[[Caller, Any, Respond], Flight | None]
 
 
 class Subscriptions:
+    """Groups equal subscriptions into `topics`, so that each update is evaluated once for all their subscribers."""
+
     def __init__(self, run_state: RunState, persistent: Persistent, ask: Ask, counters: Counter[str]) -> None:
         self.topics: dict[bytes, Topic] = {}
         self._run_state = run_state

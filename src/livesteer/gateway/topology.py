@@ -22,6 +22,8 @@ _HANDING_S = 2.0
 
 
 class Mover:
+    """Carries out a host's replacement at this gateway."""
+
     def __init__(
         self, cluster: Cluster, log: CommandLog, children: Children, index: int, stores: tuple[BlobStore, Copies]
     ) -> None:

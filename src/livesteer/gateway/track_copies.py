@@ -36,6 +36,8 @@ _Key = tuple[int, int, bool]  # an attempt, a track's index, and whether that tr
 
 
 class TrackCopies:
+    """Decides when to copy each track into the store. `_due_at` has those times, and `_troubles` the failures."""
+
     def __init__(self, gateway: int, run_state: RunState, tracks: Tracks, store: TrackStore) -> None:
         self._gateway = gateway
         self._run_state = run_state

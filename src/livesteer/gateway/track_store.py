@@ -62,6 +62,8 @@ def version_of(attempt: int, step: int, is_final: bool) -> Version:
 
 
 class TrackStore:
+    """Writes and reads the stored copies of tracks."""
+
     def __init__(self, gateway: int, past: Past) -> None:
         self._gateway, self._past, self._copies = gateway, past, past.copies
         self.offered: list[Offer] = []  # The nodes hold these final maps, and the store does not yet.

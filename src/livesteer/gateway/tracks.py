@@ -48,6 +48,8 @@ class _NotKept(Unavailable):
 
 
 class Tracks:
+    """Fetches a track's map from the nodes. `_held` keeps a large one between the replies that carry it."""
+
     def __init__(
         self, gateway: int, run_state: RunState, queries: Queries, tallies: Tallies, store: TrackStore
     ) -> None:

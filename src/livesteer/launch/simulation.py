@@ -79,6 +79,8 @@ def _set_signals(blocked: Collection[int]) -> None:
 
 
 class Simulation:
+    """The solver's processes. `_attached` has its ranks, and `exit_code` is set once all have ended."""
+
     def __init__(
         self,
         argv: Sequence[str],

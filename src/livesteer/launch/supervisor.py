@@ -82,6 +82,8 @@ Answer = dict[str, JobState] | str  # the children concerned, or what went wrong
 
 
 class Supervisor:
+    """Runs jobs as forked children. `_running` has the live ones, and `_due` says when the others start again."""
+
     def __init__(
         self, control: socket.socket | None = None, private: Sequence[int] = (), mark: str = "", tells: bool = True
     ) -> None:

@@ -48,6 +48,8 @@ _POLL_S = 0.05
 
 
 class Tender:
+    """The loop of `livesteer tend`, which watches the hosts and the solver's launcher."""
+
     def __init__(self, folder: Path, watch: StatusWatch, lost_s: float, say: Callable[[str], None]) -> None:
         self._folder = folder
         self._cluster = load_cluster(folder)

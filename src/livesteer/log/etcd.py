@@ -102,6 +102,8 @@ class _Lacking(Damaged):
 
 
 class EtcdStore(Store):
+    """The command log's records, kept in etcd. Its tasks watch for other gateways' appends and probe the members."""
+
     shared = True
 
     def __init__(self, etcd: Etcd, log_id: str, reads_if_closed: bool = False) -> None:

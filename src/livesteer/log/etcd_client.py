@@ -114,6 +114,8 @@ def holds(key: bytes, value: bytes) -> dict[str, Any]:
 
 
 class Etcd:
+    """A client of one etcd cluster, which repeats each request at other endpoints until one answers."""
+
     def __init__(self, cluster: Cluster, tls: ssl.SSLContext, first: int = 0) -> None:
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=tls, limit=0), timeout=aiohttp.ClientTimeout(total=None)

@@ -73,6 +73,8 @@ class _Member:
 
 
 class Health:
+    """Probes the etcd members, and says what is wrong with them."""
+
     def __init__(self, etcd: Etcd) -> None:
         self._etcd = etcd
         self._members = [_Member() for _ in etcd.endpoints]

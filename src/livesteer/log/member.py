@@ -70,6 +70,8 @@ logger = logging.getLogger(__name__)
 
 
 class Member:
+    """Starts and restarts one etcd process. Its `state` is waiting, founding, joining or voting."""
+
     def __init__(
         self,
         cluster: Cluster,

@@ -77,6 +77,8 @@ async def lacking_for_a_quorum(cluster: Cluster, leaving: Container[int]) -> lis
 
 
 class Others:
+    """One member's view of the other members. `_absent` says since when each has been gone."""
+
     def __init__(self, session: aiohttp.ClientSession, cluster: Cluster, index: int, voice: Voice) -> None:
         self._session, self._cluster, self._index, self._voice = session, cluster, index, voice
         self.indices = [it for it in range(len(cluster.log.peers)) if it != index]

@@ -28,6 +28,8 @@ _CELL_S = 0.5  # A table of the cell's timings is sent this often.
 
 
 class Station:
+    """The process that passes requests down to one cell's agents, and merges their answers for the gateways."""
+
     def __init__(self, cluster: Cluster, index: int, listen: str | None = None) -> None:
         self._cluster = cluster
         self._index = index

@@ -83,6 +83,8 @@ class Hold:
 
 
 class Holds:
+    """Pins steps for gathers, and lets them go when their leases end. `by_gather` has the step that each reads."""
+
     def __init__(self, node: str, frames: NodeFrames, meter: Meter, reserves: Reserves, single: SingleFrame) -> None:
         self.by_gather: dict[str, Hold] = {}
         self._node, self._frames, self._meter = node, frames, meter

@@ -45,6 +45,8 @@ logger = logging.getLogger(__name__)
 
 
 class BulkPort:
+    """Serves the connections on which large arrays enter and leave this node, apart from queries' traffic."""
+
     def __init__(
         self,
         cluster: Cluster,

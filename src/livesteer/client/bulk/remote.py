@@ -26,6 +26,8 @@ Result = TypeVar("Result")
 
 
 class Remote:
+    """Reads a gather's chunks, or uploads an array, and moves to another gateway if one fails."""
+
     def __init__(self, places: list[Place], token: str) -> None:
         self.ways = len(places)
         self.near = False

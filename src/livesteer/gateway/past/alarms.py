@@ -94,6 +94,8 @@ def beyond(args: dict[str, Any], values: Any) -> Any:
 
 
 class Alarms:
+    """Decides when alarms fire. `_watches` says how far each has been tested in the present attempt."""
+
     def __init__(
         self,
         log: CommandLog,

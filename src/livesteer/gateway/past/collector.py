@@ -41,6 +41,8 @@ class Answered(Struct, eq=False, gc=False):
 
 
 class Collector:
+    """Merges the nodes' answers for records and alarms. `_whole` has the steps that all ranks have answered."""
+
     def __init__(
         self,
         gateway: int,

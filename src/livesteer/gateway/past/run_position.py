@@ -32,6 +32,8 @@ _NOTE_S = 5.0
 
 
 class RunPosition:
+    """The run's furthest step, objects and monitors, as they are saved for readers of its past."""
+
     def __init__(self, log: CommandLog, run_state: RunState, copies: Copies) -> None:
         self.objects: list[ObjectSpec] = []  # as the store has them
         self._log, self._run_state, self._copies = log, run_state, copies

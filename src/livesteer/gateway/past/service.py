@@ -46,6 +46,8 @@ _NAMED_MAX = 5  # records in one problem
 
 
 class Past:
+    """Owns the parts that collect, store and read records and test alarms, and routes requests to them."""
+
     def __init__(
         self,
         cluster: Cluster,

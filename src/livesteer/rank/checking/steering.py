@@ -71,6 +71,8 @@ class _Publisher(Publisher):
 
 
 class CheckedSteering(Steering):
+    """What `attach` returns in the checking mode. It tests the solver's contracts at each call."""
+
     _PUBLISHER = _Publisher
     _MAY_END_PLAINLY = False
     _publisher: _Publisher

@@ -36,6 +36,8 @@ _verdicts = codec.decoder(tree.Verdict | tree.Beat)
 
 
 class LogClient:
+    """Rank 0's requests to the gateways. `_patience_s` is the time that it may still spend on them."""
+
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         self.cluster, self.folder = cluster, folder
         self._turn = 0

@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 
 class Duties:
+    """Runs the tracks, records and alarms at each step, and makes the newest yield if they pass the budget."""
+
     def __init__(
         self,
         orders: Monitors,

@@ -84,6 +84,8 @@ class _Members(Struct):
 
 
 class Recording(Duty):
+    """Answers records and alarms on one rank. `_beats` groups those that are always due at the same steps."""
+
     name = "records"
 
     def __init__(self, orders: Monitors, objects: Objects, comm: Communicator, laps: Laps, pace: MonitorsPace) -> None:

@@ -45,6 +45,8 @@ logger = logging.getLogger(__name__)
 
 
 class Tracks(Duty):
+    """One rank's shares of the tracks. `_live` has those that it still updates."""
+
     name = TRACK
 
     def __init__(self, orders: Monitors, objects: Objects, comm: Communicator, laps: Laps, shelf: Shelf | None) -> None:

@@ -73,6 +73,8 @@ def _has_moved(before: Rows, after: Rows) -> bool:
 
 
 class Mesh(Fielded):
+    """A mesh of boxes, as `Steering.mesh` declares it. It holds this rank's layout and fields."""
+
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
         # By field, how many more values than cells its patches have along each axis, x first.
