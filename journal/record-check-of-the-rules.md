@@ -57,7 +57,7 @@ With the action due at the next step, the branch ran it and kept the rejection, 
 | Refuse that checkpoint | No. A start from it is the cure that a closing's message names |
 | Never try a closing's rejection anew | Chosen. It concerns only what arrives after the last `apply`, and the user can skip the schedule itself |
 
-`check_rejections` still calls such a rejection stale. No seed of the forks has been seen to reach one.
+`check_rejections` at first called such a rejection stale, though no seed of the forks reached one. It now excuses one that follows a skipped `cancel` of the same schedule, and fails if one ever applies.
 
 Seed 30 found a second fault. A branch skipped a duplicate `cancel` that had yet to apply, and the log took that for the end of the cancellation, though the first `cancel` stood.
 It listed the action as scheduled, and refused the branch's own checkpoints. Only the first `cancel` of a schedule that has applied, or may yet, counts now.

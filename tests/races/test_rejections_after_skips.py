@@ -85,6 +85,7 @@ def test_a_rejection_by_close_stands_from_any_checkpoint_and_in_a_replay(boot, m
     job = resume_to(world, before if start == "before close" else None, last + 5, skip=(2,))
     assert last_seen(job) == last_seen(world.replay(last + 5))
     assert saved(user)[2] == told
+    check_rejections(user.call(lambda run: run.history()), [told])
 
 
 def test_to_skip_a_second_cancel_that_had_yet_to_apply_leaves_the_action_cancelled(boot):
@@ -127,6 +128,21 @@ def test_the_checker_catches_a_loser_that_stays_rejected_after_the_winner_is_ski
     monkeypatch.setattr(Commands, "_would_apply", lambda *_: False)
     with pytest.raises(Violation, match="stale rejection"):
         check_rejections(*two_users_cancel_at_once(boot, skip=(2,)))
+
+
+def test_the_checker_excuses_a_rejection_by_close_only_after_a_skip_and_never_lets_it_apply(boot):
+    records, told = two_users_cancel_at_once(boot, skip=(2,))
+    by_close = replace(told[1], closing=True)
+    with pytest.raises(Violation, match="refused yet applied"):
+        check_rejections(records, [by_close])
+    standing = [replace(it, outcome=by_close) if it.index == 3 else it for it in records]
+    waiting = [
+        replace(it, outcome=replace(it.outcome, status="scheduled", step=None)) for it in records if it.outcome.action
+    ]
+    standing = [it for it in standing if not it.outcome.action] + waiting
+    check_rejections(standing, [by_close])
+    with pytest.raises(Violation, match="stale rejection"):
+        check_rejections([it for it in standing if it.index != 2], [by_close])
 
 
 @pytest.mark.parametrize("forgery", ["no skip", "not marked as revised", "another schedule", "not a cancel"])

@@ -80,17 +80,22 @@ def check_tallies(job: Job, replay: Job, records: list[Record], told: list[Outco
 
 
 def check_rejections(records: list[Record], told: list[Outcome]) -> None:
-    """A rejection stands, but for that of a second `cancel`, which must take the place of a first that is skipped."""
+    """A rejection stands, but for that of a second `cancel`, which must take the place of a first that is skipped.
+
+    A rejection by `close()` stands even then, since a replay and a branch could not try it at the same step.
+    """
     final = {it.index: it.outcome for it in records if not it.outcome.action}
     cancels = {it.index: it.command.args["index"] for it in records if not it.command.key and it.command.name == CANCEL}
     skipped = {index: schedule for index, schedule in cancels.items() if final[index].status == "skipped"}
     heirs = {index for index in cancels if any(at < index and it == cancels[index] for at, it in skipped.items())}
     for outcome in told:
         stands = outcome.status != "rejected" or outcome.revised or final[outcome.index].status != "applied"
-        is_tried_anew = outcome.index in heirs and final[outcome.index].revised
+        is_tried_anew = outcome.index in heirs and final[outcome.index].revised and not outcome.closing
         require(stands or is_tried_anew, "refused yet applied", f"a client was told {outcome}")
     actions = {it.index: it.outcome for it in records if it.outcome.action}
     for index, schedule in cancels.items():
+        if index in heirs and final[index].closing:
+            continue
         if final[index].status == "rejected" and schedule < index and (action := actions.get(schedule)):
             if action.status == "cancelled":
                 by = [at for at, it in cancels.items() if it == schedule and final[at].status == "applied"]
