@@ -16,7 +16,7 @@ from livesteer.launch import LocalCluster, claims
 from livesteer.launch.supervisor_process import tail
 from livesteer.launch.system import ONE_THREAD
 from tests import ports
-from tests.support import ROOT
+from tests.support import ROOT, descriptors
 from tests.support.deployment import Deployment, deployment
 
 os.environ.update(ONE_THREAD)
@@ -24,6 +24,7 @@ os.environ["MPIR_CVAR_ENABLE_HEAVY_YIELD"] = "1"  # MPICH then sleeps while it w
 os.environ["PATH"] = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path(), str(ROOT / ".tools/bin")])
 for name in ("LIVESTEER_DIR", "LIVESTEER_NODE"):  # a test must never join the developer's own run
     os.environ.pop(name, None)
+descriptors.watch_owners()
 
 # Most tests need only that Saltmarsh is running. At full speed it would take the cores from the tests themselves.
 PACE_MS = 50
@@ -60,6 +61,7 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
 
 def pytest_runtest_logfinish() -> None:
     ports.reserved.close()
+    descriptors.close_abandoned()
 
 
 @pytest.fixture

@@ -28,9 +28,8 @@ from livesteer.agent.cores import Cores
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.slow_views import Worker
 from livesteer.frames.board import Board
-from livesteer.frames.folder import NodeFolder
-from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.writer import FrameWriter
+from livesteer.gateway import admission, command_bills, persistent, queries, tallies
 from livesteer.gateway.flights import Flights
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
@@ -42,6 +41,7 @@ from livesteer.rank.boundary.ballot import Ballot
 from livesteer.tree.uplink import Uplink
 from livesteer.views import batch
 from tests.simulator import ranks
+from tests.support import descriptors
 
 if TYPE_CHECKING:
     from tests.simulator.world import World
@@ -64,6 +64,8 @@ _SIMULATED = (
 _CLOCKS = ("monotonic", "perf_counter", "thread_time", "process_time", "sleep", "time")
 _LANE_TURN_S = 0.7
 _BULK = ("agent.agent.BulkPort", "gateway.gateway.BlobStore", "gateway.gateway.DataDisk")
+_UNCOLLECTED = [(queries, "Flight"), (persistent, "Flight"), (tallies, "Tally"), (admission, "Bill")]
+_UNCOLLECTED += [(admission, "Job"), (command_bills, "Job")]
 
 
 class _NoBulk:
@@ -182,6 +184,7 @@ def installed(world: World) -> Iterator[None]:
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),
         patch("livesteer.rank.boundary.accounts._LANE_TURN_S", _LANE_TURN_S),
+        *(patch.object(it, name, _collectable(getattr(it, name))) for it, name in _UNCOLLECTED),
         *_descriptors(world),
         *_processes(world),
         *_marks(world),
@@ -243,21 +246,27 @@ def watch_questions(note: Callable[[Board, tuple[int, int, bytes]], Any]) -> Any
 
 def _descriptors(world: World) -> list[Any]:
     """A killed process's files are closed and its locks dropped, as the kernel would."""
-    held: dict[Any, tuple[int, ...]] = {}
 
     def opened(owner: Any, _: None) -> None:
-        held[owner] = (owner._fd, owner.doorbell) if isinstance(owner, NodeFolder) else (owner._fd,)
         world.scheduler.running.on_death.append(lambda: release(owner))
 
     def release(owner: Any) -> None:
-        for fd in held.pop(owner, ()):
+        for fd in descriptors.take(owner):
             os.close(fd)
 
-    closers = ((NodeFolder, "leave"), (Mailbox, "close"), (FrameWriter, "close"))
     return [
-        *(watch(kind, "__init__", after=opened) for kind, _ in closers),
-        *(watch(kind, name, before=lambda owner: held.pop(owner, None)) for kind, name in closers),
+        *(watch(kind, "__init__", after=opened) for kind in descriptors.OWNERS),
+        *(watch(kind, name, before=descriptors.take) for kind, name in descriptors.OWNERS.items()),
     ]
+
+
+@cache
+def _collectable(kind: type) -> type:
+    """A gateway hides these from Python's collector, for speed, and undoes their cycles as each query ends.
+
+    One that is killed undoes none, and they would keep the whole world alive, with the files that it has mapped.
+    """
+    return type(kind)(kind.__name__, (kind,), {}, gc=True)
 
 
 def _processes(world: World) -> list[Any]:
