@@ -14,7 +14,7 @@ That is why it holds with three gateways and through crashes, with no new protoc
 In the simulator, forty clients each add 1 twice while each gateway in turn is killed. With `based_on` the log holds the values 1 to 80 in order. Without it, the log begins 1, 1, 1.
 
 A command's footprint is worked out from its logged body alone (`model/footprint.py`), so logs of formats 1 to 5 need no migration. Among a solver's arguments only a region is logged as a list of four or six numbers, or as GeoJSON.
-Only a line needs more, which is the size of a coarsest cell, and its entry carries that as `margin`.
+Only a line and an array's extremes need more, which is the size of a coarsest cell, and their entries carry that as `margin`.
 
 ## The index
 
@@ -84,3 +84,33 @@ Subscriptions were overlooked, so a loop that read from one retried on an update
 
 A console's test had failed once with a later `set` logged and the earlier `follow` missing. The guess was a sleeping tab. In fact a gateway that had just restarted, and had heard of no objects yet, refused the series for good with "there is no object".
 The tab showed that error and gave up its place. Stopping the agent across the restart shows it every time. `RunState.spec` now raises `Unavailable` until the gateway has heard.
+
+## How far a write reaches
+
+[A second trial](console-together.md#a-second-trial) lost a levee that was written with `resample="max"`, which reaches every cell that its region touches. Only a line had a margin.
+`tests/commands/test_footprints.py` now makes random commands as a gateway does, runs them on real ranks, and checks that the place of every value that changed lies in the footprint. Two writes to one value then always overlap.
+The margin had to grow in two more ways than the trial had shown. A 3-D box needs it along z. And a gateway doesn't know how large an unstructured mesh's cells are, so there such a write counts as everywhere. Entries that were logged before this keep their narrow boxes.
+
+## What acts later
+
+The first design said that a schedule or a forcing counts where it is logged, and never again, and that an alarm writes nothing. The same trial lost work in three ways by that, so we left that design on purpose: no silent overwrite matters more.
+The rule now is that **to other users, whatever acts later counts until its last write.** One's own schedules and forcings still count only where they are logged. Otherwise a `set` with a basis could never end its user's own forcing.
+
+An index can't say whether a reply shows a schedule's action, since an action has no entry. So a command now carries its basis's step and model time too, which raised the protocol to 9.
+
+| For a write whose basis lacks an earlier schedule's action | Why not, or what it gave |
+|---|---|
+| Conflict with every schedule that waited at the basis | It needs only the log. But one schedule for next week would refuse every careful write to its place until then, and a loop that looks again would never end. Not built |
+| Conflict only if the log or the gateway knows that it has acted | The action can run between the log's decision and the write. In the simulator, with writes sent 8 ms later in each round, the 24th round lost the schedule's value |
+| Also conflict if it is due within some seconds | No time is sure, since the budget can delay a command. Not built |
+| The second, and the log names the first waiting schedules in the entry (`precedes`), so the ranks reject it if one of those has acted | Exact. Only such an entry costs the ranks anything: it can't share a vote. **Chosen** |
+
+| For a schedule or an alarm that has a basis, and a later write to its place | Why not, or what it gave |
+|---|---|
+| Refuse `based_on` there | A scheduled put-back has a clear meaning. Not built |
+| Drop the action | A levee's repair would quietly disarm somebody's alarm, and its user may have left. Not built |
+| Refuse the later write, unless it has `override` | The one who would lose work is told, at once, and a forcing already works so. **Chosen** |
+
+The log's state keeps each such entry's boxes (`Deferred` in `log/acting.py`), for as long as it keeps its moves: at least the newest 4,096 schedules, and 32 writes of a parameter. A snapshot from before this change lacks those of its waiting schedules, so they count only where they were logged.
+
+A bare index has no step. To take the step of its entry would be safe, but once another user's schedule had acted, no fresh look could clear the conflict until somebody logged a command. So it takes the newest step that its sender has `seen`, and with none, only entries count.

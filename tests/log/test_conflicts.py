@@ -45,6 +45,7 @@ class Made:
     command: Command
     writes: list[tuple[str, str | None, tuple[float, ...] | None]]
     about: str = ""
+    action: Made | None = None  # An alarm's is tested in its place.
 
 
 def some_box(random: Random) -> tuple[list[float], tuple[float, ...]]:
@@ -101,7 +102,12 @@ def some_entry(random: Random, user: str) -> Made:
             Command("", "schedule", {"at_step": 9}, user, parts=(Command("", "all", {}, parts=commands),)), writes
         )
     if kind == 2:
-        return Made(Command("", "alarm", {"name": "wet", "object": "air"}, user, parts=commands), [], "air")
+        return Made(
+            Command("", "alarm", {"name": "wet", "object": "air"}, user, parts=commands),
+            [],
+            "air",
+            Made(commands[0], writes),
+        )
     if kind == 3:
         return Made(Command("", "pause", {}, user), [])
     first = parts[0].command
@@ -119,7 +125,7 @@ def overlap(one: Made, other: Made) -> bool:
         ours[0] == theirs[0]
         and (None in (ours[1], theirs[1]) or ours[1] == theirs[1])
         and share_area(ours[2] or WHOLE, theirs[2] or WHOLE)
-        for ours in one.writes
+        for ours in (one.action or one).writes
         for theirs in other.writes
     )
 

@@ -144,16 +144,132 @@ def test_what_counts_as_a_write(boot):
     assert conflict(
         ann, lambda run: run.command_all([("gate", "set", {"opening": 1}), ("pump", "set", {"rate": 1})], based_on=1)
     ) == [2]
-    seen = values(ann, "pump")
+    seen = values(bob, "pump")
     done(bob, lambda run: run.record("gauge", *PROBE))
     world.run(1)
-    assert values(ann, "pump").value["rate"] == 3
-    assert done(ann, lambda run: run["pump"].set(rate=4, based_on=seen)).index == 4  # It doesn't count again.
+    assert values(bob, "pump").value["rate"] == 3
+    assert done(bob, lambda run: run["pump"].set(rate=4, based_on=seen)).index == 4  # One's own doesn't count again.
     then = [("gate", "set", {"opening": 2})]
-    done(bob, lambda run: run.alarm("high", *PROBE, above=-1, then=then, based_on=0, note="shut it"))
+    done(bob, lambda run: run.alarm("high", *PROBE, above=-1, then=then, based_on=1, note="shut it"))
     world.run(1)
     assert conflict(ann, opening(1, based_on=4)) == [6]
     assert [it.command.note for it in ann.call(lambda run: run.history(4))] == ["shut it"] * 2
+
+
+def schedule_opening(value, moment, **options):
+    return lambda run: run.schedule("gate", "set", {"opening": value}, **moment, **options)
+
+
+def ahead(world, steps, kind="at_step"):
+    step = world.job.step + steps
+    return {kind: step if kind == "at_step" else step / 10}
+
+
+@pytest.mark.parametrize("kind", ["at_step", "at_time"])
+def test_a_schedule_that_has_acted_since_the_basis_is_not_overwritten(boot, monkeypatch, kind):
+    monkeypatch.setattr("livesteer.log.state.SNAPSHOT_EVERY_BYTES", 1)
+    world = boot(gateways=3, toy=Timed)
+    ann, bob = person(world, "ann", (0,)), person(world, "bob", (1,))
+    done(bob, schedule_opening(7, ahead(world, 30, kind)))
+    assert done(ann, opening(1, based_on=values(ann))).status == "applied"  # While it waits, it is in nobody's way.
+    seen = values(ann)
+    run_to(world, world.job.step + 30)
+    assert conflict(ann, opening(2, based_on=seen.index)) == [1]  # She has seen no later step.
+    world.kill("gateway0")
+    world.start("gateway0")
+    world.run(1)
+    shown = values(ann)
+    assert (shown.index, shown.value["opening"]) == (seen.index, 7)
+    assert conflict(ann, opening(2, based_on=seen)) == conflict(ann, opening(2, based_on=seen, override=True)) == [1]
+    assert done(ann, lambda run: run["pump"].set(rate=1, based_on=seen)).status == "applied"
+    assert done(ann, opening(2, based_on=shown)).status == "applied"
+
+
+@pytest.mark.parametrize("kind", ["at_step", "at_time"])
+def test_a_write_that_races_with_a_schedule_never_lands_on_top_of_it(boot, kind):
+    world = boot(gateways=3, toy=Timed, step_s=0.01)
+    ann, bob, fates = person(world, "ann", (0,)), person(world, "bob", (1,)), set()
+
+    async def add_one(run, delay_s):
+        seen = await run["gate"].values()
+        await asyncio.sleep(delay_s)
+        try:
+            ticket = await run["gate"].set(opening=seen.value["opening"] + 1, based_on=seen)
+        except Conflict:
+            return "conflict"
+        return (await ticket.wait()).status
+
+    for turn in range(1, 41):
+        moment, due = ahead(world, 60, kind), world.job.step + 60
+        done(bob, schedule_opening(100 * turn, moment))
+        world.until(lambda: world.job.step >= due - 20, "it is not nearly due")  # noqa: B023
+        fates.add(ann.call(lambda run: add_one(run, turn * 0.008)))  # noqa: B023
+        run_to(world, due)
+        assert values(bob).value["opening"] == 100 * turn
+    assert fates == {"applied", "rejected", "conflict"}
+    before = [it.outcome for it in bob.call(lambda run: run.history(0, 1000))]
+    restart_ranks(world, world.job.checkpoints[0])
+    world.until(lambda: world.is_whole() and world.job.step > due + 5, "the run has not caught up", 120)
+    assert [it.outcome for it in bob.call(lambda run: run.history(0, 1000))] == before
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_forcing_that_has_ended_since_the_basis_is_not_overwritten(boot, is_cancelled):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    end = 1e6 if is_cancelled else world.job.step / 10 + 3
+    done(bob, lambda run: run.follow("gate", "opening", [0, end], [1, 9]))
+    seen = values(ann)
+    if is_cancelled:
+        done(bob, lambda run: run.cancel(1))
+    run_to(world, world.job.step + 35)
+    assert active(ann) == [] and values(ann).value != seen.value
+    for send in (opening(2, based_on=seen), lambda run: run["gate"].widen(1, based_on=seen)):
+        assert conflict(ann, send) == [1]
+    assert done(ann, opening(2, based_on=values(ann))).status == "applied"
+
+
+def later(kind, due=False, **options):
+    """A write to the first two patches, which is to come."""
+    write = [("row", "add", {"field": "level", "value": 0, "region": (0, 0, 2, 1)})]
+    if kind == "alarm":
+        return lambda run: run.alarm(
+            options.pop("name", "high"), *PROBE, above=-1 if due else 1e99, then=write, **options
+        )
+    return lambda run: run.schedule(write, at_step=due or 10**6, **options)
+
+
+@pytest.mark.parametrize("kind", ["schedule", "alarm"])
+def test_what_acts_later_and_has_a_basis_holds_its_place_until_then(boot, monkeypatch, kind):
+    monkeypatch.setattr("livesteer.log.state.SNAPSHOT_EVERY_BYTES", 1)
+    world = boot(gateways=3, toy=Timed)
+    ann, bob = person(world, "ann", (0,)), person(world, "bob", (1,))
+    done(ann, level(1, 2))
+    assert conflict(bob, later(kind, based_on=0)) == [1]
+    held = done(bob, later(kind, based_on=1)).index
+    world.kill("gateway0")
+    world.start("gateway0")
+    world.run(1)
+    for send in (level(1, 3), level(1, 3, based_on=values(ann)), later("schedule"), later("alarm", name="hers")):
+        assert conflict(ann, send) == [held]
+    for user, send in ((ann, level(2, 3)), (ann, level(1, 3, override=True)), (bob, level(1, 3))):
+        assert done(user, send).status == "applied"
+    bob.call(lambda run: run.forget("high") if kind == "alarm" else run.cancel(held))
+    last = done(ann, level(1, 3)).index
+    done(bob, later(kind, world.job.step + 10, based_on=last))
+    run_to(world, world.job.step + 20)
+    assert done(ann, level(1, 3)).status == "applied"  # It has acted.
+
+
+@pytest.mark.parametrize("theirs", ["schedule", "alarm"])
+@pytest.mark.parametrize("ours", ["schedule", "alarm"])
+def test_a_place_is_not_held_against_what_is_to_come_already(boot, ours, theirs):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(bob, later(theirs, **{"name": "his"} if theirs == "alarm" else {}))
+    assert done(ann, level(1, 3)).status == "applied"  # That has no basis, so it holds nothing.
+    assert conflict(ann, later(ours, based_on=values(ann))) == [1]
+    assert done(ann, later(ours, based_on=values(ann), override=True)).status == "applied"
 
 
 def test_the_history_is_filtered_and_paged(boot, monkeypatch):

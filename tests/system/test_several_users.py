@@ -62,10 +62,27 @@ def test_a_gather_that_is_put_back_erases_no_wall_of_anothers(shared_run, tmp_pa
             with pytest.raises(livesteer.Conflict) as conflict:
                 send()
             assert indices(conflict.value.entries) == [wall.index]
+    with pytest.raises(livesteer.Conflict):
+        small = [("water", "scatter", {"field": "bed", "values": saved})]
+        ann.alarm("undo", "water", "max", {"field": "depth"}, above=1e9, then=small)
     assert water.max("bed").index >= wall.index > own.index
     assert water.scatter("bed", saved, based_on=None).wait().status == "applied"
     saved.run_id = "another"
     assert water.scatter("bed", saved).wait().status == "applied"
+
+
+def test_a_gather_that_is_put_back_erases_no_wall_that_was_scheduled_before_it(shared_run):
+    *_, owner, ann = shared_run
+    water, step = ann["water"], owner.status().step + 400
+    wall = owner.schedule("water", "add", {"field": "bed", "value": 1.0}, at_step=step)
+    wall.wait()
+    saved = water.gather("bed")
+    assert saved.step < step and saved.index == wall.index
+    wait_until(lambda: water.max("bed").step > step)
+    with pytest.raises(livesteer.Conflict) as conflict:
+        water.scatter("bed", saved)
+    assert indices(conflict.value.entries) == [wall.index]
+    assert water.scatter("bed", water.gather("bed")).wait().status == "applied"
 
 
 def test_a_line_reaches_one_coarsest_cell_and_only_a_gather_that_is_set_is_its_own_basis(shared_run):

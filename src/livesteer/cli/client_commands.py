@@ -29,7 +29,7 @@ _OPTIONS = (
         "--based-on", type=click.IntRange(min=0), metavar="INDEX", help="Refuse it if a later write overlaps it."
     ),
     click.option("--note", help="Say why, for the history."),
-    click.option("--override", is_flag=True, help="End another user's forcing of a parameter that it sets."),
+    click.option("--override", is_flag=True, help="End another user's forcing, or write to a place that is held."),
     click.option(
         "--wait/--no-wait", default=True, help="Wait until it is applied, or only until it is durably logged."
     ),

@@ -41,7 +41,7 @@ def heed(submit: api.Submit, options: CommandOptions, args: dict[str, Any], run_
         raise BadRequest(f"override is True or False, not {brief(override)}")
     submit.override = bool(override)
     if "based_on" not in options and (gathers := [it for it in _gathers_in(args) if it.run_id == run_id]):
-        basis, submit.overlooks_own = min(gathers, key=lambda it: it.index), True
+        basis, submit.overlooks_own = min(gathers, key=lambda it: (it.index, it.step)), True
     if isinstance(basis, Integral) and not isinstance(basis, bool) and 0 <= int(basis) < 1 << 62:
         submit.based_on = int(basis)
     elif basis is not None:
@@ -51,6 +51,8 @@ def heed(submit: api.Submit, options: CommandOptions, args: dict[str, Any], run_
             whose = f"run {basis.run_id}" if basis.run_id else "a run that it doesn't name"
             raise BadRequest(f"based_on is of {whose}, and this is run {run_id}; look at this run first")
         submit.based_on, submit.based_on_attempt = int(basis.index), int(basis.attempt)
+        time = getattr(basis, "time", None)
+        submit.based_on_step, submit.based_on_time = int(basis.step), None if time is None else float(time)
 
 
 def _checked_note(note: Any) -> str:

@@ -17,7 +17,7 @@ from livesteer.gateway import control, monitors, track_monitors
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.past import defining
-from livesteer.gateway.placing import line_margin, with_regions_placed
+from livesteer.gateway.placing import with_regions_placed, write_margin
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
 from livesteer.model.definitions import define, with_definitions
@@ -45,7 +45,6 @@ from livesteer.model.entries import (
     Command,
 )
 from livesteer.model.errors import BadRequest, Unauthorized
-from livesteer.model.footprint import is_line
 from livesteer.model.monitors import Monitors
 from livesteer.model.units import units_of
 from livesteer.wire import api, blobs, codec
@@ -78,7 +77,8 @@ class BodyEncoder:
             raise Unauthorized(why)  # The ranks test it again, since the name may change hands on its way.
         if not command.key and command.name == SCHEDULE:
             self._bills.check_debt(user, command.parts[0])
-        command = replace(command, format=FORMAT, note=request.note)
+        holds = request.based_on is not None and command.name in (SCHEDULE, ALARM) and bool(command.parts)
+        command = replace(command, format=FORMAT, note=request.note, holds=holds)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
         body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen)))
         if len(body) > ENTRY_BYTES_MAX:
@@ -153,7 +153,7 @@ class BodyEncoder:
         traits: dict[str, Any] = {"effects": tuple(effects), "checked": declared.checked, "builtin": declared.builtin}
         traits |= {"blob": uploads[0], "more_blobs": tuple(uploads[1:])} if uploads else {}
         traits |= {"surveyed": reach.needs_survey(spec, call.command, args, uploads), "queued": declared.queued}
-        traits["margin"] = line_margin(spec) if is_line(args.get("region")) else ()
+        traits["margin"] = write_margin(spec, args) if declared.builtin else ()
         command = Command(spec.key, call.command, args, **traits)
         return replace(command, units=units_of(spec, command))
 

@@ -18,7 +18,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tickets import Tickets
 from livesteer.log import Refusal, Refused, Submission
-from livesteer.log.conflicts import Guard
+from livesteer.log.conflicts import Basis, Guard
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import CANCEL, MONITOR_KINDS, SCHEDULE, Command, client_in_log
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
@@ -115,7 +115,7 @@ class Commands:
             refusal,
             partial(_older_digests, request),
             kinds,
-            Guard(request.based_on, request.overlooks_own, request.override, self._run_state.time),
+            self._guard(request),
         )
 
         def refuse(error: SteeringError) -> None:
@@ -161,6 +161,13 @@ class Commands:
     def _monitors_after(self, index: int) -> list[tuple[int, Command]]:
         unlogged = [(0, it) for name, it in self._unlogged.items() if not self._log.has_answered(*name)]
         return self._log.monitors_after(index) + unlogged
+
+    def _guard(self, request: api.Submit) -> Guard:
+        """A bare index names no step, but its sender has seen none after `seen`, if it gives that."""
+        index, run_state = request.based_on, self._run_state
+        step = request.seen.step if request.based_on_step is None else request.based_on_step
+        basis = None if index is None or step < 0 else Basis(index, step, request.based_on_time)
+        return Guard(index, request.overlooks_own, request.override, run_state.time, (), run_state.step, basis)
 
     def _check_basis(self, request: api.Submit) -> None:
         """A restored log gives the indices of the commands that it lacks to others."""

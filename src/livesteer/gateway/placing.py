@@ -6,6 +6,7 @@ import math
 from collections.abc import Iterable
 from typing import Any
 
+from livesteer.commands.resampling import EXTREMES
 from livesteer.model import crs, params
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
@@ -28,9 +29,16 @@ def with_regions_placed(
     return args | {name: _placed(args[name], spaces) for name in regions if isinstance(args.get(name), dict) and spaces}
 
 
-def line_margin(spec: ObjectSpec) -> tuple[float, ...]:
-    """The size of a mesh's coarsest cell along x and y. A line writes no further from itself than that."""
-    return tuple(map(grid_of(spec).thickest, (0, 1))) if spec.traits.boxes else ()
+def write_margin(spec: ObjectSpec, args: dict[str, Any]) -> tuple[float, ...]:
+    """How far beyond its region a checked built-in write may change a value, along each axis.
+
+    A line and an array's extremes reach every cell that they touch. Other writes go by cells' centres, and need none.
+    """
+    if not (is_line(args.get("region")) or args.get("resample") in EXTREMES) or not spec.traits.spatial:
+        return ()
+    if not spec.traits.boxes:
+        return (math.inf, math.inf)  # Only the ranks know how large an unstructured mesh's cells are.
+    return tuple(map(grid_of(spec).thickest, range(spec.dim)))
 
 
 def searched_box(wire: Any, spec: ObjectSpec | None, run: Iterable[ObjectSpec]) -> Box:
@@ -45,7 +53,7 @@ def searched_box(wire: Any, spec: ObjectSpec | None, run: Iterable[ObjectSpec]) 
     else:
         wire = _placed(wire, spaces) if spaces and isinstance(wire, dict) else wire
         wire = Region.parse(params.across_row(wire) if any([it.is_row for it in spaces]) else wire).to_wire()
-    margins = [it for it in map(line_margin, spaces) if it and is_line(wire)]
+    margins = [write_margin(it, {"region": wire})[:2] for it in spaces if it.traits.boxes]
     return box_of(wire, [max(it) for it in zip(*margins, strict=True)]) or EVERYWHERE
 
 

@@ -4,7 +4,8 @@ Each entry that may begin or end one is a *move*, and is kept under its subject.
 worked out from a subject's moves when it is asked, so a resume or a skip that changes an outcome needs no repair here.
 A move whose outcome is not saved yet is taken to apply.
 
-Of monitors it only lists the entries, since they are large. `gateway/past/book.py` reads those.
+Of monitors it only lists the entries, since they are large. `gateway/past/book.py` reads those. But an alarm that has
+an action writes later, as a schedule does, so it has moves too.
 """
 
 from __future__ import annotations
@@ -23,6 +24,7 @@ from livesteer.model.entries import (
     BACKLOG_MAX,
     CANCEL,
     FOLLOW,
+    FORGET,
     MONITOR_KINDS,
     RAN,
     SCHEDULE,
@@ -30,14 +32,15 @@ from livesteer.model.entries import (
     Command,
     Outcome,
 )
-from livesteer.model.footprint import parameters_set_by
+from livesteer.model.footprint import Write, box_round, eventual_writes, parameters_set_by
 
 SET = "set"
 _WRITES_KEPT = 64  # Of one parameter. A forcing comes back if a branch skips all the later writes, up to half so many.
 _AWAITED_MAX = 2 * BACKLOG_MAX  # Beyond this, the oldest schedules that have ended are dropped.
+_BOXES_MAX = 16  # A deferred entry with more writes keeps one box for each field.
 _OF_THE_RUN = re.compile(rb".{1,3}\xa3key\xa0", re.DOTALL)  # The body of one of the run's own commands begins so.
 
-# It is (object key, name) for a parameter, and (CANCEL, index) for a schedule or a `follow`.
+# It is (object key, name) for a parameter, (CANCEL, index) for a schedule or a `follow`, and (ALARM, index).
 Subject = tuple[str, str]
 # It gives a move's outcome as it stands after the forks, or None if that is still to come.
 Amend = Callable[["Move"], Outcome | None]
@@ -54,16 +57,44 @@ class Move(Struct, array_like=True, gc=False):
     outcome: Outcome | None = None
 
 
+class Deferred(Struct, frozen=True, array_like=True, gc=False):
+    """A schedule, a `follow` or an alarm, which writes later than where it is logged. This is a stored format."""
+
+    index: int
+    kind: str
+    user: str
+    writes: tuple[Write, ...]
+    holds: bool  # as its command has it
+    step: float  # It has made its last write once the run has reached either this step or this model time.
+    time: float
+    name: str  # An alarm has one.
+
+    @classmethod
+    def of(cls, index: int, command: Command) -> Deferred:
+        args, writes = command.args, eventual_writes(command)
+        if len(writes) > _BOXES_MAX:
+            boxes: dict[tuple[str, str | None], list[Any]] = {}
+            for it in writes:
+                boxes.setdefault(it[:2], []).append(it.box)
+            writes = [Write(*place, box_round(own) if all(own) else None) for place, own in boxes.items()]
+        step, time = args.get("at_step", math.inf), args.get("at_time", _end_of_series(args))
+        return cls(index, command.name, command.user, tuple(writes), command.holds, step, time, args.get("name", ""))
+
+    def is_over_at(self, step: float, time: float) -> bool:
+        return step >= self.step or time >= self.time
+
+
 class Acting(Struct):
     moves: dict[Subject, tuple[Move, ...]] = {}  # They are in the order of the log.
     awaited: dict[int, list[Subject]] = {}  # These entries' outcomes, or those of their actions, may yet come.
     with_monitors: list[int] = []  # These entries may begin, fire or end a monitor.
     is_whole: bool = False  # It is false if it stands in for what an earlier release's snapshot lacks.
+    deferred: tuple[Deferred, ...] = ()  # They stay after they have acted, since a basis may be older.
 
     def draft(self) -> Acting:
         """One that can be added to, without changing this."""
         moves: Any = ChainMap({}, self.moves)
-        return Acting(moves)
+        return Acting(moves, deferred=self.deferred)
 
     def add(self, index: int, body: bytes, amend: Amend | None = None) -> None:
         """With `amend`, it also drops what can no longer matter."""
@@ -72,10 +103,14 @@ class Acting(Struct):
         command = summary_of(body).command
         if not command.key and (command.name in MONITOR_KINDS or "alarm" in command.args):
             self.with_monitors.append(index)
+        if not command.key and command.name in (SCHEDULE, FOLLOW, ALARM) and command.parts:
+            if amend:
+                self._drop_old_deferred(amend, command.name == ALARM)
+            self.deferred += (Deferred.of(index, command),)
         for subject, move in self._moves_of(index, command):
             self.moves[subject] = moves = (*self.moves.get(subject, ()), move)
             self.awaited.setdefault(index, []).append(subject)
-            if amend and subject[0] != CANCEL and len(moves) % _WRITES_KEPT == 0:
+            if amend and subject[0] not in (CANCEL, ALARM) and len(moves) % _WRITES_KEPT == 0:
                 self._drop_old_writes(subject, amend)
         if amend and len(self.awaited) > _AWAITED_MAX:
             self._drop_old_schedules(amend)
@@ -92,14 +127,23 @@ class Acting(Struct):
             if not (is_schedule or outcome.action):
                 del self.awaited[index]
 
-    def forcing(self, parameter: Subject, time: float, amend: Amend) -> Move | None:
-        """The `follow` that is moving this parameter, at that model time."""
+    def forcing(self, parameter: Subject, time: float, amend: Amend, last: float = math.inf) -> Move | None:
+        """The `follow` that is moving this parameter at that model time, unless an entry up to `last` cancels it."""
         moves = self.moves.get(parameter, ())
         if not any([it.kind == FOLLOW and it.until > time for it in moves]):
             return None
         writes = _in_order(moves, amend)
         is_forced = writes and writes[-1].kind == FOLLOW and writes[-1].until > time
-        return writes[-1] if is_forced and not self._is_cancelled(writes[-1], amend) else None
+        return writes[-1] if is_forced and not self._is_cancelled(writes[-1], amend, last) else None
+
+    def will_act(self, deferred: Deferred, amend: Amend) -> bool:
+        """Whether it is a schedule that waits, or an alarm that is armed."""
+        if deferred.kind != ALARM:
+            move = self.cancellable(deferred.index)
+            return move is not None and _is_waiting(move, amend) and not self._is_cancelled(move, amend)
+        alarm, *ends = self.moves[ALARM, str(deferred.index)]
+        has_ended = [_applies(amend(it)) if it.kind == FORGET else _is_kept(amend(it)) for it in ends]
+        return _applies(amend(alarm)) and not any(has_ended)
 
     def cancellable(self, index: int) -> Move | None:
         """The schedule or `follow` that has this index, unless it ended long ago."""
@@ -115,9 +159,9 @@ class Acting(Struct):
                 found.append(moves[0])
         return list(filter(None, found))
 
-    def _is_cancelled(self, follow: Move, amend: Amend) -> bool:
-        outcomes = map(amend, self.moves.get((CANCEL, str(follow.index)), ())[1:])
-        return any([it is None or it.status == "applied" for it in outcomes])
+    def _is_cancelled(self, move: Move, amend: Amend, last: float = math.inf) -> bool:
+        cancels = self.moves.get((CANCEL, str(move.index)), ())[1:]
+        return any([it.index <= last and _applies(amend(it)) for it in cancels])
 
     def _moves_of(self, index: int, command: Command) -> Iterator[tuple[Subject, Move]]:
         kind, user, args = SET if command.key else command.name, command.user, command.args
@@ -126,13 +170,20 @@ class Acting(Struct):
                 yield (CANCEL, str(args["index"])), Move(index, kind, user)
         elif kind == FOLLOW:
             (parameter,) = parameters_set_by(command)
-            until = args["times"][-1] if isinstance(args.get("times"), list) else args.get("until", math.inf)
             for subject in (parameter, (CANCEL, str(index))):
-                yield subject, Move(index, kind, user, parameter, until)
+                yield subject, Move(index, kind, user, parameter, _end_of_series(args))
         elif kind == SCHEDULE:
             for subject in (*dict.fromkeys(parameters_set_by(command)), (CANCEL, str(index))):
                 yield subject, Move(index, kind, user)
-        elif kind != ALARM:  # Its action is logged again when it fires.
+        elif kind == ALARM:  # Its action is logged again when it fires.
+            if command.parts:
+                yield (ALARM, str(index)), Move(index, kind, user)
+        elif kind == FORGET:
+            for alarm in [it for it in self.deferred if it.kind == ALARM and it.name == args["name"]]:
+                yield (ALARM, str(alarm.index)), Move(index, kind, user)
+        else:
+            if not command.key and (subject := (ALARM, str(args.get("order")))) in self.moves:
+                yield subject, Move(index, kind, user)
             for subject in dict.fromkeys(parameters_set_by(command)):
                 if subject in self.moves:
                     yield subject, Move(index, SET, user)
@@ -150,6 +201,28 @@ class Acting(Struct):
         for index in list(self.awaited)[:BACKLOG_MAX]:
             if (move := self.cancellable(index)) and move.kind == SCHEDULE and not _is_waiting(move, amend):
                 del self.moves[CANCEL, str(index)], self.awaited[index]
+
+    def _drop_old_deferred(self, amend: Amend, of_alarms: bool) -> None:
+        """An alarm that has ended is of no more use, since its firing is an entry. The others go with their moves."""
+        for alarm in [it for it in self.deferred if it.kind == ALARM] if of_alarms else ():
+            subject = (ALARM, str(alarm.index))
+            if not self.will_act(alarm, amend) and all(map(amend, self.moves[subject])):
+                del self.moves[subject]
+        if of_alarms or len(self.deferred) % _WRITES_KEPT == _WRITES_KEPT - 1:
+            subjects = [(it, ALARM if it.kind == ALARM else CANCEL) for it in self.deferred]
+            self.deferred = tuple([it for it, kind in subjects if (kind, str(it.index)) in self.moves])
+
+
+def _end_of_series(args: dict[str, Any]) -> float:
+    return float(args["times"][-1] if isinstance(args.get("times"), list) else args.get("until", math.inf))
+
+
+def _applies(outcome: Outcome | None) -> bool:
+    return outcome is None or outcome.status == "applied"
+
+
+def _is_kept(outcome: Outcome | None) -> bool:
+    return outcome is None or outcome.status != "skipped"
 
 
 def _is_waiting(move: Move, amend: Amend) -> bool:

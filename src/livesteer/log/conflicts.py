@@ -1,22 +1,25 @@
 """Whether a command would undo another user's work. The log asks this as it appends, so the answer holds everywhere.
 
+A schedule, a forcing and an alarm write later than where they are logged. To other users' commands, each counts until
+its last write. A basis from before that write is stale, and one that has a basis itself *holds* its place until then.
+
 No I/O and no clock.
 """
 
 from __future__ import annotations
 
 import math
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
-from livesteer.log.acting import Acting
+from livesteer.log.acting import Acting, Deferred
 from livesteer.log.footprints import Row, Search, among, indexed_rows, summary_of
 from livesteer.log.records import Refusal
 from livesteer.log.state import State
-from livesteer.model.entries import CANCEL, FOLLOW, Command
+from livesteer.model.entries import ALARM, CANCEL, ENTRY_BYTES_MAX, FOLLOW, RAN, SCHEDULE, Command
 from livesteer.model.errors import BadRequest, Conflict, Unauthorized
-from livesteer.model.footprint import parameters_set_by
+from livesteer.model.footprint import eventual_writes, overlap, parameters_set_by
 from livesteer.model.monitors import not_for
 from livesteer.model.spec import name_in
 
@@ -24,6 +27,14 @@ if TYPE_CHECKING:
     from livesteer.log.index import Index
 
 ENTRIES_MAX = 16  # A conflict names so many at most.
+
+
+class Basis(NamedTuple):
+    """How far the run had got in the reply that a command is based on."""
+
+    last: int  # entry
+    step: int
+    time: float | None = None
 
 
 class Guard(Struct, frozen=True, array_like=True):
@@ -34,6 +45,8 @@ class Guard(Struct, frozen=True, array_like=True):
     override: bool = False
     time: float = -math.inf  # The run has reached this model time, so series that end by then force nothing.
     found: tuple[int, ...] = ()  # A search before the round has found these, and has moved `based_on` to its own end.
+    step: int = -1  # The run has reached this step.
+    basis: Basis | None = None
 
     def search(self, body: bytes) -> Search:
         return Search.for_conflicts(body, self.overlooks_own)
@@ -52,12 +65,47 @@ class Referee:
     def add(self, body: bytes) -> None:
         self._bodies.append(body)
 
-    def refusal(self, body: bytes, guard: Guard) -> Refusal | None:
+    def judge(self, body: bytes, guard: Guard) -> bytes | Refusal:
+        """The body as it is to be logged, or why it is not."""
         command = summary_of(body).command
         if not command.key and command.name == CANCEL:
-            return self._of_cancelling(command)
+            return self._of_cancelling(command) or body
         forced = None if guard.override else self._of_forcing(command, guard.time)
-        return forced or (None if guard.based_on is None else self._of_overlap(body, guard, guard.based_on))
+        refusal = forced or (None if guard.based_on is None else self._of_overlap(body, guard, guard.based_on))
+        return refusal or self._among_deferred(body, command, guard)
+
+    def _among_deferred(self, body: bytes, command: Command, guard: Guard) -> bytes | Refusal:
+        acting, basis = self._now_acting(), guard.basis
+        if not acting.deferred:
+            return body
+        step, time = (basis.step, -math.inf if basis.time is None else basis.time) if basis else (math.inf, math.inf)
+        user, holds, writes = command.user, command.holds, eventual_writes(command)
+        others = [it for it in acting.deferred if holds or it.holds or (it.step > step and it.time > time)]
+        others = [it for it in others if it.user != user and overlap(writes, it.writes)]
+        if basis and (unseen := [it.index for it in others if self._has_written_since(it, basis, guard)]):
+            return _written_since(unseen)
+        now = (max(guard.step, step), max(guard.time, time)) if basis else (guard.step, guard.time)
+        coming = [it for it in others if not it.is_over_at(*now) and acting.will_act(it, self._state.outcome_of)]
+        if not guard.override and (held := [it for it in coming if holds or it.holds]):
+            why = f"the {held[0].kind} of {held[0].user}, command {held[0].index}, has yet to write to the same place"
+            indices = tuple([it.index for it in held[:ENTRIES_MAX]])
+            return Refusal(Conflict.code, f"{why}; give override to let the later write stand", None, indices)
+        schedules = [it for it in coming if it.kind == SCHEDULE]
+        return _preceding(body, schedules) if basis and schedules and not holds else body
+
+    def _has_written_since(self, deferred: Deferred, basis: Basis, guard: Guard) -> bool:
+        """A forcing that goes on is left to `_of_forcing`, and an alarm's firing is an entry."""
+        acting, amend = self._now_acting(), self._state.outcome_of
+        time = guard.time if basis.time is None else basis.time
+        if deferred.kind == ALARM or not (move := acting.cancellable(deferred.index)):
+            return False
+        if deferred.kind == FOLLOW:
+            then = acting.forcing(move.parameter, time, amend, basis.last)
+            return bool(then and then.index == move.index and not acting.forcing(move.parameter, guard.time, amend))
+        if (outcome := amend(move)) and outcome.action and outcome.status in RAN:
+            return (outcome.step or 0) > basis.step
+        is_due = deferred.is_over_at(guard.step, guard.time) and not deferred.is_over_at(basis.step, time)
+        return is_due and acting.will_act(deferred, amend)  # Its outcome is on its way.
 
     def _of_overlap(self, body: bytes, guard: Guard, based_on: int) -> Refusal | None:
         head = self._state.head
@@ -70,10 +118,7 @@ class Referee:
                 rows += indexed_rows(head + place + 1, self._bodies[place])
             found += self._index.find_now(search, based_on) if based_on < head else ()
             found += [it for it in among(rows, search) if it > based_on]
-        if not found:
-            return None
-        why = f"command {found[0]} has written to the same place since the reply that this one is based on"
-        return Refusal(Conflict.code, f"{why}; look again, and then decide", None, tuple(found[:ENTRIES_MAX]))
+        return _written_since(found) if found else None
 
     def _of_forcing(self, command: Command, time: float) -> Refusal | None:
         forcings = [self._now_acting().forcing(it, time, self._state.outcome_of) for it in parameters_set_by(command)]
@@ -97,3 +142,17 @@ class Referee:
             self._acted += 1
             self._acting.add(self._state.head + self._acted, body)
         return self._acting
+
+
+def _written_since(found: list[int]) -> Refusal:
+    why = f"command {found[0]} has written to the same place since the reply that this one is based on"
+    return Refusal(Conflict.code, f"{why}; look again, and then decide", None, tuple(found[:ENTRIES_MAX]))
+
+
+def _preceding(body: bytes, schedules: list[Deferred]) -> bytes | Refusal:
+    """Only the ranks will know whether one of these acts while the command is on its way, so it names the first."""
+    first = {min(schedules, key=lambda it: it.step).index, min(schedules, key=lambda it: it.time).index}
+    body = msgpack.encode(msgpack.decode(body) | {"precedes": sorted(first)})
+    if len(body) > ENTRY_BYTES_MAX:
+        return Refusal(BadRequest.code, f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
+    return body

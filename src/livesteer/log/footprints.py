@@ -21,7 +21,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from livesteer.model.entries import LOST, Command
+from livesteer.model.entries import ALARM, GROUP, LOST, Command
 from livesteer.model.footprint import EVERYWHERE, Box, Write, footprint
 from livesteer.model.spec import name_in
 
@@ -97,8 +97,10 @@ class Search(NamedTuple):
 
     @classmethod
     def for_conflicts(cls, body: bytes, overlooks_own: bool) -> Search:
-        """Each of the command's own rows is turned into a probe, for any user."""
+        """Each of the command's own rows is turned into a probe, for any user. An alarm has those of its action."""
         command, rows = summary_of(body)
+        if command.name == ALARM and not command.key:
+            rows = _rows_of(Command("", GROUP, {}, parts=command.parts))
         probes = [
             (-it[6], -it[7], math.inf, -it[9], -it[10], -it[11], -it[0], -it[1], math.inf, -it[3], -it[4], -it[5])
             for it in rows

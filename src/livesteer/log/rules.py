@@ -227,7 +227,7 @@ class Draft:
         if not submission.guard:
             return submission.body
         assert self._referee
-        return self._referee.refusal(submission.body, submission.guard) or submission.body
+        return self._referee.judge(submission.body, submission.guard)
 
     def save(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
         """Saves the outcomes of entries that extend the saved prefix, and the revisions and actions that are news."""

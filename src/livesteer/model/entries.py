@@ -92,8 +92,12 @@ class Command(Struct, frozen=True, omit_defaults=True):
     surveyed: bool = False  # it is rejected unless all of its input has somewhere to go, by `commands.reach`
     queued: bool = False  # as it was declared; this decides only whether it may share a vote
     note: str = ""  # Its sender has written this about it, for people.
-    margin: tuple[float, ...] = ()  # If its region is a line, it may write so far from that along x and y.
+    margin: tuple[float, ...] = ()  # It may write so far beyond its region along each axis.
     at_step: int | None = None  # If it is a branch's addition, it runs at the first step from this one on.
+    holds: bool = False  # It acts later and has a basis, so others may not write to its place until then.
+    precedes: tuple[
+        int, ...
+    ] = ()  # Its basis lacks these schedules' actions, so it is rejected unless they still wait.
 
     @property
     def kinds(self) -> frozenset[str]:

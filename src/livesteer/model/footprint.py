@@ -6,7 +6,7 @@ It reads only the logged command, so it gives the same answer in every gateway, 
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 from livesteer.model.entries import ALARM, Command
@@ -26,7 +26,28 @@ def footprint(command: Command) -> list[Write]:
     """The writes of an entry. Those of an alarm's action belong to its firing, which is an entry of its own."""
     if command.key:
         return _writes_of(command)
-    return [] if command.name == ALARM else [write for it in command.of_objects for write in _writes_of(it)]
+    return [] if command.name == ALARM else eventual_writes(command)
+
+
+def eventual_writes(command: Command) -> list[Write]:
+    """What it writes now or later, which includes an alarm's action."""
+    return [write for it in command.of_objects for write in _writes_of(it)]
+
+
+def overlap(ours: Sequence[Write], theirs: Sequence[Write]) -> bool:
+    """`log/footprints.py` has the same test in the form for many entries."""
+    return any(
+        one.key == other.key
+        and (one.name == other.name or None in (one.name, other.name))
+        and (not (one.box and other.box) or _share_volume(one.box, other.box))
+        for one in ours
+        for other in theirs
+    )
+
+
+def box_round(boxes: Iterable[Box]) -> Box:
+    sides = list(zip(*boxes, strict=True))
+    return (*map(min, sides[:3]), *map(max, sides[3:]))
 
 
 def parameters_set_by(command: Command) -> list[tuple[str, str]]:
@@ -40,25 +61,31 @@ def is_line(region: Any) -> bool:
 
 
 def box_of(region: Any, margin: Sequence[float] = ()) -> Box | None:
-    """The box round a region in wire form, widened by `margin` along x and y. None if the value is no region."""
+    """The box round a region in wire form, widened by `margin` along each axis. None if the value is no region."""
     if isinstance(region, dict) and (depth := _GEOMETRY_DEPTHS.get(region.get("type", ""))) is not None:
         points = region["coordinates"]
         for _ in range(depth):
             points = [it for part in points for it in part]
         xs, ys = [it[0] for it in points], [it[1] for it in points]
-        wider_x, wider_y = margin or (0.0, 0.0)
-        region = [min(xs) - wider_x, min(ys) - wider_y, max(xs) + wider_x, max(ys) + wider_y]
+        region = [min(xs), min(ys), max(xs), max(ys)]
     if not isinstance(region, list | tuple) or len(region) not in (4, 6) or not isinstance(region[0], int | float):
         return None
-    return tuple(region) if len(region) == 6 else (region[0], region[1], -math.inf, region[2], region[3], math.inf)
+    box = list(region) if len(region) == 6 else [region[0], region[1], -math.inf, region[2], region[3], math.inf]
+    for axis, wider in enumerate(margin):
+        box[axis] -= wider
+        box[axis + 3] += wider
+    return tuple(box)
+
+
+def _share_volume(one: Box, other: Box) -> bool:
+    return all(one[axis] < other[axis + 3] and other[axis] < one[axis + 3] for axis in range(3))
 
 
 def _writes_of(command: Command) -> list[Write]:
     args = command.args
     if not command.builtin:  # Of all the types of argument, only a region is logged as a box or as GeoJSON.
         boxes = [box for it in args.values() if (box := box_of(it))] or [EVERYWHERE]
-        sides = list(zip(*boxes, strict=True))
-        return [Write(command.key, None, (*map(min, sides[:3]), *map(max, sides[3:])))]
+        return [Write(command.key, None, box_round(boxes))]
     uploaded = [it.param for it in command.uploads] if command.blob else []
     if command.name == "set" and not (isinstance(args.get("field"), str) and "value" in args and "region" in args):
         return [Write(command.key, name, None) for name in (*args, *uploaded)]

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 VERSION = "0.3.0"
 # A release must raise this if it changes a message, the layout of shared memory, or the meaning of either.
-PROTOCOL = 8
+PROTOCOL = 9
 
 
 class Release(Struct, frozen=True, array_like=True):

@@ -377,9 +377,12 @@ class Submit(Message):
     # It is refused as a conflict if a write with a higher index than this overlaps it.
     based_on: Annotated[int, Meta(ge=0, le=2**62)] | None = None
     based_on_attempt: int = 0  # That index is from a reply of this attempt, which a restore may have left behind.
+    # These are that reply's too. They tell which schedules and forcings it has seen act. By default `seen` does.
+    based_on_step: Step | None = None
+    based_on_time: float | None = None
     overlooks_own: bool = False  # If True, its own user's writes are no conflict.
     note: str = ""
-    override: bool = False  # If True, it may end another user's forcing.
+    override: bool = False  # If True, it may end another user's forcing, or write to a place that is held.
 
 
 class Ack(Message):

@@ -168,7 +168,9 @@ class Applier:
         if not command.key or not rules_of(command.format).puts_back or command.blob or command.key in self._holders:
             return False
         needs_others = command.surveyed or "ids" in command.args
-        return not (command.builtin and (needs_others or self._watched.get(_field_of(command)) == _REMOTE))
+        return not command.precedes and not (
+            command.builtin and (needs_others or self._watched.get(_field_of(command)) == _REMOTE)
+        )
 
     def needs_vote(self, command: Command) -> bool:
         """Whether `run` would begin with one. The same on all ranks."""

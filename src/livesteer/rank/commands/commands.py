@@ -797,6 +797,8 @@ class Commands:
             result = self._refuse_again(index, command, saved, self._rules_of(index, command))
         elif not command.key and command.name not in KINDS:
             self._outcomes.diverge(f"the command log {unknown_kind(command.kinds)}")
+        elif command.precedes and not self._repeats.binds(saved) and (late := self._refuse_if_late(index, command)):
+            result = late
         elif not command.key and command.name == SCHEDULE:
             result = self._schedule(index, command, saved)
         elif not command.key and command.name == FOLLOW:
@@ -834,6 +836,14 @@ class Commands:
                 self.payloads.set_aside(index, command.uploads, self._schedules.waiting)
             self._run_actions(self.timeline.before if overdue else None)
         return None if saved else command
+
+    def _refuse_if_late(self, index: int, command: Command) -> Result | None:
+        """The log has let it pass since these schedules still waited. Its basis lacks what they write."""
+        if not (acted := set(command.precedes) - self._schedules.waiting.keys() - self._skipped):
+            return None
+        self.payloads.take(index, command.uploads)
+        why = f"command {min(acted)} has written to the same place while this one was on its way"
+        return refusal(Cause.SCHEDULE, f"{why}; look again, and then decide")
 
     def _is_left_out(self, index: int, saved: Outcome) -> bool:
         """Whether a branch has come to its end before this inherited entry, in this attempt or an earlier one."""
