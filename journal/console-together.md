@@ -42,7 +42,7 @@ The tests are in `tests/console/test_together.py`.
 ## A second trial
 
 A second model, which wrote none of the code, played several users against each other at fa26178b. The two earlier fixes held, and so did 533 increments by eight users on three regridding nodes, 495 random pairs of writes, and 22 cases in a browser.
-It found four more ways to overwrite with no word. None has been fixed, and none has a test yet.
+It found four more ways to overwrite with no word. All four were then fixed: [conflicts.md](conflicts.md#how-far-a-write-reaches) has the first three.
 
 | Case | Seen | Cause, and a likely fix |
 |---|---|---|
@@ -50,3 +50,7 @@ It found four more ways to overwrite with no word. None has been fixed, and none
 | Bob schedules a wall, Ann gathers, the wall goes up, and Ann puts her gather back | 4 of 4 | A schedule counts where it is logged. A write should also conflict with another user's schedule that still waited at its basis |
 | An alarm's action puts a gather back over a wall that was logged before the alarm | 1 of 1 | An alarm accepts `based_on` and ignores it. It should test it as a schedule does, or refuse it |
 | The console's `follow` replaces another user's value while the map is held | 1 of 1 | That form is based on the status. Changing the form, or sliding to a recorded map after choosing a field, also takes or keeps a newer basis than the user saw |
+
+For the last, every form but a parameters' `set` is now based on the map, and a basis only ever gets older while a form is being filled in.
+A region's text keeps the basis with which it was entered, until a command with it is acked. Keeping one basis across all forms was simpler, but a region that was drawn for a view in the morning would then have made the evening's first levee conflict.
+The console gives an alarm no basis, since the alarm would then hold its action's place for as long as it is armed, and its user never asked for that.

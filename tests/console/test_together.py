@@ -99,6 +99,58 @@ def test_a_write_is_based_on_the_map_that_is_shown(ann, bob, page):
     ann.send("#4 applied")
 
 
+def test_a_forcing_is_based_on_the_map_that_is_held(ann, bob, page, tmp_path):
+    (series := tmp_path / "surge.csv").write_text("0,100\n1000000,200\n")
+    ann.press("Hold")
+    bob["breach"].set(inflow=1000).wait()
+    ann.shows("#history", "bob")
+    ann.form("breach", "follow", parameter="inflow")
+    page.set_input_files("#arguments [name=file]", series)
+    ann.send("bob got there first, with #1")
+    assert bob["breach"].values().value["inflow"] == 1000
+    ann.send("#2 follow applied")
+
+
+def wait_for_map(page, step):
+    wait_until(lambda: int(page.inner_text("#shown").split()[1].strip(",")) > step)
+
+
+@pytest.mark.parametrize("is_drawn", [False, True])
+def test_a_region_keeps_its_basis_in_another_form(ann, bob, page, is_drawn):
+    ann.form("water", "add", field="bed")
+    if is_drawn:
+        ann.press("Box")
+        ann.drag(EAST[:2], EAST[2:])
+    else:
+        ann.fill(region="8000, 5000, 10000, 7000")
+    bob["water"].set("bed", 30.0, region=EAST)
+    wait_for_map(page, bob["water"].set("bed", 20.0, region=WEST).wait().step)
+    ann.form("breach", "set", inflow=5)
+    ann.send("#3 applied")
+    ann.form("water", "set", value=0)
+    ann.send("bob got there first, with #1")
+    ann.form("water", "add", value=0, region="1000, 1000, 3000, 3000")  # She has chosen this since she saw his write.
+    ann.send("#4 applied")
+
+
+def test_a_schedule_is_in_the_way_once_it_has_acted_or_if_it_holds_its_place(ann, bob, page):
+    wall = {"field": "bed", "value": 30.0, "region": EAST}
+    step = bob.status().step + 250
+    wait_for_map(page, bob.schedule("water", "set", wall, at_step=step).wait().step)
+    ann.press("Hold")
+    wait_until(lambda: bob.status().step > step + 100)
+    ann.form("water", "set", field="bed", value=0, region="8000, 5000, 10000, 7000")
+    ann.send("bob got there first, with #1")
+    ann.send("#2 applied")
+    bob.schedule("breach", "set", {"inflow": 9}, at_step=10**9, based_on=2).wait()
+    ann.form("breach", "set")
+    expect(page.locator("[name=inflow]")).to_have_attribute("placeholder", re.compile("now"))
+    ann.fill(inflow=5)
+    ann.send("Not applied: the schedule of bob, command 3, has yet to write to the same place")
+    ann.press("Override, and let the later write stand")
+    ann.shows("#fate", "#4 applied")
+
+
 def test_a_conflict_in_one_place_does_not_excuse_unseen_work_in_another(ann, bob, page):
     ann.press("Hold")
     bob["water"].set("bed", 30.0, region=EAST)
@@ -297,14 +349,21 @@ def test_connect_says_that_the_gateway_is_down(cluster, page):
     Console(page).drawn()
 
 
-def test_a_write_on_a_recorded_map_is_based_on_that_maps_step(ann, bob, page):
+@pytest.mark.parametrize("is_begun", [False, True])
+def test_a_write_on_a_recorded_map_is_based_on_that_maps_step(ann, bob, page, is_begun):
     bob["water"].add("bed", 0.0, region=WEST).wait()
     bob.record("maps", "water", "window", {"field": "depth", "shape": (4, 6)}).wait()
     wait_until(lambda: int(page.get_attribute("#moment", "max") or 0) > 1)
     later = bob["water"].add("bed", 0.0, region=WEST).wait().index
+    if is_begun:
+        wait_for_map(page, bob["water"].max("bed").step)
+        ann.form("water", "set", field="bed")
+        page.focus("#arguments [name=value]")
     page.fill("#moment", "0")
     ann.shows("#shown", "recorded")
-    ann.form("water", "set", field="bed", value=0, region="")
+    if not is_begun:
+        ann.form("water", "set", field="bed")
+    ann.fill(value=0, region="")
     ann.send(re.compile(f"bob got there first, with #{later}$"))
 
 

@@ -2,7 +2,8 @@
 //
 // The basis is the reply that the page showed when the user began on the form. Later replies don't move it, since typed
 // text hides a parameter's value, and nobody watches the map while typing. A conflict that is shown moves it, but only
-// for the same place: the log has said nothing of what was written elsewhere.
+// for the same place: the log has said nothing of what was written elsewhere. A region that stays filled in from one
+// form to the next keeps its basis.
 
 import { byId, make } from "./dom.js";
 import { outlines, regionsIn, rowElement, rowsOf } from "./entries.js";
@@ -11,8 +12,10 @@ import { encode } from "./wire.js";
 
 const OVERRIDE = "; give override";
 
-const isOfForcing = ({ message }) => message.includes(OVERRIDE);
+const takesOverride = ({ message }) => message.includes(OVERRIDE);
 const usersOf = ({ entries }) => clip([...new Set(entries.map(({ command }) => command.user))].join(", "), 80);
+const isOlder = (a, b) => a.index < b.index || (a.index === b.index && a.attempt === b.attempt && a.step < b.step);
+const older = (a, b) => (b && (!a || isOlder(b, a)) ? b : a);
 
 /** Calls with the same write to the same parameters, or differ only in their `value`. */
 export const placeOf = ({ args }, form) => encode(form.keeps ? Object.keys(args) : { ...args, value: null });
@@ -20,12 +23,13 @@ export const placeOf = ({ args }, form) => encode(form.keeps ? Object.keys(args)
 export function conflictWords(error) {
   const indices = error.entries.map(({ index }) => `#${index}`).join(", ");
   const first = error.entries.length ? `${usersOf(error)} got there first, with ${indices}` : error.message;
-  return `Not applied: ${isOfForcing(error) ? error.message.split(OVERRIDE)[0] : first}`;
+  return `Not applied: ${takesOverride(error) ? error.message.split(OVERRIDE)[0] : first}`;
 }
 
 export class Conflicts {
-  #basis = null; // {index, attempt}
-  #moved = null; // {index, attempt, place}, after a conflict
+  #basis = null; // {index, attempt, step, time}
+  #moved = null; // the same and a `place`, after a conflict
+  #ofRegions = new Map(); // the basis with which each region or point was filled in, by its text
   #entries = [];
 
   constructor(link, map) {
@@ -40,19 +44,29 @@ export class Conflicts {
     );
   }
 
-  /** Keeps the basis, if there is one. With no `reply` in sight, it takes the status. */
-  begin(reply) {
-    const { applied: index = 0, attempt = 0 } = this.link.status ?? {};
-    this.#basis ??= reply ?? { index, attempt };
+  /**
+   * Keeps the basis, unless the `reply` in sight is older. With none, it takes the status.
+   * The form has these `regions`, and others may be `remembered` for other forms.
+   */
+  begin(reply, regions, remembered) {
+    const { index, attempt = 0, step, time } = reply ?? { ...this.link.status, index: this.link.status?.applied ?? 0 };
+    const basis = older(this.#basis, { index, attempt, step, time });
+    if (basis !== this.#basis) [this.#basis, this.#moved] = [basis, null];
+    for (const text of this.#ofRegions.keys()) if (!remembered.includes(text)) this.#ofRegions.delete(text);
+    for (const text of regions) this.#ofRegions.set(text, older(this.#ofRegions.get(text), basis));
   }
 
   /** Part of a Submit. A user's own commands, from any tab or script, are never in their way. */
-  guard(place) {
-    const { index, attempt } = this.#moved?.place === place ? this.#moved : this.#basis;
-    return { based_on: index, based_on_attempt: attempt, overlooks_own: true };
+  guard(place, regions) {
+    const first = regions.map((text) => this.#ofRegions.get(text)).reduce(older, this.#basis);
+    const { index, attempt, step, time } = this.#moved?.place === place ? this.#moved : first;
+    const moment = { based_on_attempt: attempt, based_on_step: step, based_on_time: time };
+    return { based_on: index, ...moment, overlooks_own: true };
   }
 
-  reset() {
+  /** The next input takes a new basis, and so do these regions. */
+  reset(regions = []) {
+    for (const text of regions) this.#ofRegions.delete(text);
     this.#basis = this.#moved = null;
     this.hide();
   }
@@ -63,10 +77,14 @@ export class Conflicts {
   }
 
   /** If the form `isEdited` since, Override would send another command than the one that was refused. */
-  show(error, place, isEdited, timeUnit) {
-    const [entries, isForced] = [(this.#entries = error.entries), isOfForcing(error)];
-    const { attempt } = this.link.status;
-    if (!isForced && entries.length) this.#moved = { index: entries.at(-1).index, attempt, place };
+  show(error, place, guard, isEdited, timeUnit) {
+    const [entries, isForced] = [(this.#entries = error.entries), takesOverride(error)];
+    if (!isForced && entries.length) {
+      // Entries that the basis shows are in the way only if they have acted since its step.
+      const [last, { status }] = [entries.at(-1).index, this.link];
+      const { step, time } = last > guard.based_on ? { step: guard.based_on_step, time: guard.based_on_time } : status;
+      this.#moved = { index: Math.max(last, guard.based_on), attempt: status.attempt, step, time, place };
+    }
     const rows = [...rowsOf(entries).values()];
     const list = make("ol", {}, ...rows.map((row) => rowElement(row, timeUnit, this.link.status)));
     for (const waiting of list.querySelectorAll(".end.warn")) waiting.remove(); // This list doesn't follow outcomes.
@@ -74,6 +92,8 @@ export class Conflicts {
     byId("conflict").replaceChildren(list, ...advice);
     byId("conflict").hidden = false;
     byId("override").hidden = !isForced || isEdited;
-    byId("override").textContent = `Override, and end the forcing of ${usersOf(error)}`;
+    const isOfForcing = entries[0]?.command.name === "follow";
+    const effect = isOfForcing ? `end the forcing of ${usersOf(error)}` : "let the later write stand";
+    byId("override").textContent = `Override, and ${effect}`;
   }
 }

@@ -38,6 +38,7 @@ const write = ({ control, typed }, text) => (typed ? (typed.text = text) : (cont
 export class Form {
   #inputs;
   #needed;
+  #placing = []; // the inputs that say where a request goes
   #sharers = new Map(); // for each of a view's own inputs, the function that passes its text on
 
   /**
@@ -82,6 +83,11 @@ export class Form {
   /** What to submit. */
   call() {
     return { object: this.spec.name, incarnation: this.spec.incarnation, command: this.name, args: this.read() };
+  }
+
+  /** The texts that say where it goes, which other forms take over. */
+  get regions() {
+    return this.#placing.map(textOf).filter(Boolean);
   }
 
   get texts() {
@@ -152,6 +158,7 @@ export class Form {
     if (!key) return;
     const input = this.#inputs.get(name);
     if (places.has(key)) write(input, places.get(key)); // A field that isn't offered leaves the choice blank.
+    if (name !== "field" && key !== viewKey(this.spec.name, this.name, name)) this.#placing.push(input);
     const share = () => places.set(key, textOf(input));
     if (key === viewKey(this.spec.name, this.name, name) || key === `line/${name}`) this.#sharers.set(name, share);
     for (const control of [input.control, input.typed?.typed]) control?.addEventListener("input", share);

@@ -155,6 +155,10 @@ export class RunForm {
     if (this.#action) this.#action.texts = new Map(within(THEN));
   }
 
+  get regions() {
+    return [this.#own, this.#view].flatMap((form) => form?.regions ?? []);
+  }
+
   get boundless() {
     return Boolean(this.#action?.boundless);
   }

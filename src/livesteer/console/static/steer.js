@@ -163,7 +163,7 @@ export class Steer {
 
   #begin() {
     const form = this.#form;
-    this.conflicts.begin(form?.keeps ? this.#values : form?.spec.traits.spatial ? this.map.reply : null);
+    this.conflicts.begin(form?.keeps ? this.#values : this.map.reply, form?.regions ?? [], [...this.#places.values()]);
   }
 
   #build(texts = null) {
@@ -233,20 +233,22 @@ export class Steer {
 
   async #command(form, override) {
     this.#begin();
-    const [{ texts }, note, { conflicts }] = [form, byId("note").value, this];
+    const [{ texts, regions }, note, { conflicts }] = [form, byId("note").value, this];
     const call = form.call();
     const place = placeOf(call, form);
+    // An alarm that had a basis would keep everybody else from its action's place.
+    const guard = !call.object && call.command === "alarm" ? {} : conflicts.guard(place, regions);
     conflicts.hide();
     this.#paused = true;
     setTimeout(() => ((this.#paused = false), this.#enable()), PAUSE_MS);
-    const error = await this.sender.send({ ...call, ...conflicts.guard(place), note, override }, form.spec.time_unit);
+    const error = await this.sender.send({ ...call, ...guard, note, override }, form.spec.time_unit);
     const isEdited = `${[...form.texts]}` !== `${[...texts]}`; // Then the next command has been begun already.
     if (!error && form.keeps) form.clear(texts);
     if (!error && byId("note").value === note) byId("note").value = "";
     if (form !== this.#form) return;
-    if (error?.code === "conflict") conflicts.show(error, place, isEdited, form.spec.time_unit);
-    else if (!error && !isEdited) conflicts.reset();
-    else if (error?.message.startsWith("based_on")) conflicts.reset(); // A restore has dropped the basis.
+    if (error?.code === "conflict") conflicts.show(error, place, guard, isEdited, form.spec.time_unit);
+    else if (!error && !isEdited) conflicts.reset(regions);
+    else if (error?.message.startsWith("based_on")) conflicts.reset(regions); // A restore has dropped the basis.
     this.map.redraw();
   }
 
