@@ -7,9 +7,9 @@ from typing import ClassVar
 import livesteer
 
 
-def compute(seconds):
-    until = time.thread_time() + seconds
-    while time.thread_time() < until:
+def compute(seconds, clock=time.thread_time):
+    until = clock() + seconds
+    while clock() < until:
         pass
 
 
@@ -33,7 +33,7 @@ class Fit(Count):
     params: ClassVar = {"fails": livesteer.Param(False), "guess": livesteer.Param(0)}
 
     def evaluate(self, pieces, args):
-        compute(0.3)
+        compute(0.3, time.monotonic)  # On a busy host, so much CPU time could outlast the query's timeout.
         if args["fails"]:
             raise ValueError("the fit did not converge")
         return 1
