@@ -77,8 +77,6 @@ def table(headings: str, rows: Iterable[Iterable[str]]) -> str:
 def signature(name: str, function: Any) -> str:
     """How a function is called, without its annotations. A property is shown by its name alone."""
     if isinstance(function, property):
-        function = inspect.getclosurevars(function.fget).nonlocals.get("method")  # See `unless_declared`.
-    if function is None:
         return f"`{name}`"
     parameters = inspect.signature(function).parameters.values()
     bare = [it.replace(annotation=it.empty) for it in parameters if it.name != "self"]

@@ -255,3 +255,26 @@ def test_query_all_gives_replies_in_order_or_one_error(served, run):
     with pytest.raises(Incomplete, match="node1"):
         run.query_all(questions)
     assert [reply.complete for reply in run.query_all(questions, allow_partial=True)] == [False] * 3
+
+
+ADD = ("water", "add", {"field": "level", "value": 1})
+
+
+@pytest.mark.parametrize(
+    "send",
+    [
+        lambda run: run.command_all(iter([ADD]), note="why"),
+        lambda run: run.schedule(*ADD, at_step=9, note="why"),
+        lambda run: run.record("log", "water", "echo", every=2, note="why"),
+        lambda run: run.alarm("high", "water", "echo", above=1, then=iter([ADD]), note="why"),
+    ],
+)
+def test_a_run_lists_the_objects_that_its_command_names(served, run, send):
+    def ack(request, respond):
+        return isinstance(request, api.Submit) and (respond(api.Ack(request.id, 7)) or True)
+
+    served.gateway.intercept = ack
+    assert send(run).index == 7
+    described, submit = [it for it in served.gateway.requests if isinstance(it, api.Describe | api.Submit)]
+    assert isinstance(described, api.Describe) and submit.note == "why"
+    assert str(submit.args).count("'water'") == 1 + (submit.command == "alarm")

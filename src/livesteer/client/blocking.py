@@ -11,13 +11,14 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import wraps
 from importlib import import_module
 from inspect import isawaitable, signature
 from queue import Empty, SimpleQueue
-from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar, Unpack
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
 
 import livesteer
 from livesteer.client import aio, compound, past, ticket
@@ -32,7 +33,7 @@ from livesteer.model.extras import IS_LIGHT
 from livesteer.wire import api
 
 if TYPE_CHECKING:
-    from livesteer.client.kept import Kept
+    pass
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -189,6 +190,48 @@ class Items:
         return getattr(self._inner, name)
 
 
+def _reading(method: Callable[Concatenate[Any, _P], Awaitable[_T]]) -> Callable[Concatenate[Any, _P], _T]:
+    """The blocking form of a method of the asyncio client's run or object."""
+
+    @wraps(method)
+    def call(owner: Run | Object, /, *args: _P.args, **named: _P.kwargs) -> Any:
+        result = owner._worker.call(getattr(owner._inner, method.__name__), *args, **named)
+        return Ticket(owner._worker, result) if isinstance(result, ticket.Ticket) else result
+
+    return call
+
+
+def _sending(method: Callable[Concatenate[Any, _P], Awaitable[Any]]) -> Callable[Concatenate[Any, _P], Ticket]:
+    """The same for a command, which returns once it is durably logged."""
+    call = _reading(method)
+    call.__dict__["__signature__"] = signature(method).replace(return_annotation="Ticket")
+    return call
+
+
+def _finding(
+    method: Callable[Concatenate[Any, _P], Awaitable[Any]], look_up: Callable[[_Finder, Any], object]
+) -> Callable[Concatenate[Any, _P], Ticket]:
+    """The same for a run's command that names objects, since the asyncio client knows only those that it last listed.
+
+    `look_up` is given a finder and the call's arguments as attributes, and passes each object's name to that finder.
+    """
+    send, parameters = _sending(method), signature(method)
+
+    @wraps(send)
+    def call(run: Run, /, *args: _P.args, **named: _P.kwargs) -> Ticket:
+        bound = parameters.bind(run, *args, **named)
+        bound.apply_defaults()
+        given = bound.arguments
+        for name in ("commands", "then"):  # These are read twice.
+            if isinstance(given.get(name), Iterator):
+                given[name] = list(given[name])
+        look_up(find := _Finder(run, given["timeout"]), SimpleNamespace(**given))
+        given["timeout"] = find.left()
+        return send(*bound.args, **bound.kwargs)
+
+    return call
+
+
 class Object(Declared):
     """A mesh, point set or parameters object. Its declared views and commands are its methods."""
 
@@ -226,49 +269,6 @@ class Object(Declared):
         """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
         return Items(self._worker, self._worker.call(self._inner.subscribe, view, *args, **named))
 
-    @unless_declared
-    def define(
-        self,
-        name: str,
-        expression: str,
-        unit: str = "",
-        timeout: float | None = None,
-        **options: Unpack[CommandOptions],
-    ) -> Ticket:
-        """Name an expression, so that everybody can use it as a field until it is forgotten."""
-        return Ticket(self._worker, self._worker.call(self._inner.define, name, expression, unit, timeout, **options))
-
-    @unless_declared
-    def track(self, name: str, field: str, how: str = "max", **options: Any) -> Ticket:
-        """Keep a statistic over time for each sample of a window.
-
-        `how` is "max", "min", "first" or "duration". It also takes `min_level`, and a window's `region`, `shape`,
-        `axis` and `offset`. With `keep_every` or `keep_every_time`, the map is also stored at each multiple of that.
-        """
-        return Ticket(self._worker, self._worker.call(self._inner.track, name, field, how, **options))
-
-    @unless_declared
-    def tracked(self, name: str, **options: Any) -> Reply:
-        """A track as a window's reply, with `when`, `since_step` and `steps_missed`. `stride` thins its samples."""
-        return self._worker.call(self._inner.tracked, name, **options)
-
-    @unless_declared
-    def kept(self, name: str, **options: Any) -> Kept:
-        """One map of a track, or of a record of a window, with the built-in views. It takes a run's `kept` options."""
-        return self._worker.call(self._inner.kept, name, **options)
-
-    @unless_declared
-    def tiles(self, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None) -> str:
-        """The address of an XYZ layer for a GIS. Whoever has it can see that layer for so long, and nothing else."""
-        return self._worker.call(self._inner.tiles, field, limits, hours, timeout)
-
-    @unless_declared
-    def follow(
-        self, parameter: str, times: Any, values: Any, timeout: float | None = None, **options: Unpack[CommandOptions]
-    ) -> Ticket:
-        """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
-        return Ticket(self._worker, self._worker.call(self._inner.follow, parameter, times, values, timeout, **options))
-
     def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step. `region` selects a part.
 
@@ -285,23 +285,12 @@ class Object(Declared):
         """A whole field, or a list of them, from one step, in chunks of whole patches."""
         return Items(self._worker, self._worker.call(self._inner.stream, field, **options))
 
-
-def _reading(method: Callable[Concatenate[aio.Run, _P], Awaitable[_T]]) -> Callable[Concatenate[Run, _P], _T]:
-    """The blocking form of a method of the asyncio client."""
-
-    @wraps(method)
-    def call(run: Run, /, *args: _P.args, **named: _P.kwargs) -> Any:
-        result = run._worker.call(getattr(run._inner, method.__name__), *args, **named)
-        return Ticket(run._worker, result) if isinstance(result, ticket.Ticket) else result
-
-    return call
-
-
-def _sending(method: Callable[Concatenate[aio.Run, _P], Awaitable[Any]]) -> Callable[Concatenate[Run, _P], Ticket]:
-    """The same for a command, which returns once it is durably logged."""
-    call = _reading(method)
-    call.__dict__["__signature__"] = signature(method).replace(return_annotation="Ticket")
-    return call
+    define = unless_declared(_sending(aio.Object.define))
+    track = unless_declared(_sending(aio.Object.track))
+    follow = unless_declared(_sending(aio.Object.follow))
+    tracked = unless_declared(_reading(aio.Object.tracked))
+    kept = unless_declared(_reading(aio.Object.kept))
+    tiles = unless_declared(_reading(aio.Object.tiles))
 
 
 class Run:
@@ -353,95 +342,6 @@ class Run:
         answer = self._worker.call(self._inner.session.request, asked.request, find.left())
         return asked.replies(answer, allow_partial)
 
-    def command_all(
-        self, commands: Iterable[Any], timeout: float | None = None, **options: Unpack[CommandOptions]
-    ) -> Ticket:
-        """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""
-        commands = list(commands) if isinstance(commands, Iterator) else commands
-        compound.group(find := _Finder(self, timeout), commands)  # This finds any new objects.
-        return Ticket(self._worker, self._worker.call(self._inner.command_all, commands, find.left(), **options))
-
-    def schedule(
-        self,
-        object: str | list[Any],
-        command: str | None = None,
-        args: Mapping[str, Any] | None = None,
-        *,
-        at_step: int | None = None,
-        at_time: float | None = None,
-        timeout: float | None = None,
-        **options: Unpack[CommandOptions],
-    ) -> Ticket:
-        """Have the ranks run a command, or a list as for `command_all`, once they reach a step or a model time.
-
-        The ticket's outcome says whether the plan is in place. The action's own comes later, in the history.
-        """
-        # This finds any new objects.
-        compound.schedule(find := _Finder(self, timeout), object, command, args, at_step, at_time)
-        named = {"at_step": at_step, "at_time": at_time, "timeout": find.left()}
-        return Ticket(self._worker, self._worker.call(self._inner.schedule, object, command, args, **named, **options))
-
-    def follow(
-        self,
-        object: str,
-        parameter: str,
-        times: Any,
-        values: Any,
-        timeout: float | None = None,
-        **options: Unpack[CommandOptions],
-    ) -> Ticket:
-        """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
-        (find := _Finder(self, timeout))(object)
-        return Ticket(
-            self._worker,
-            self._worker.call(self._inner.follow, object, parameter, times, values, find.left(), **options),
-        )
-
-    def record(
-        self,
-        name: str,
-        object: str,
-        view: str,
-        args: Mapping[str, Any] | None = None,
-        *,
-        every: int | None = None,
-        every_time: float | None = None,
-        timeout: float | None = None,
-        **options: Unpack[CommandOptions],
-    ) -> Ticket:
-        """Keep a view's replies, with no client connected: at every step, or so many steps or so much time apart."""
-        # This finds any new objects.
-        past.record(find := _Finder(self, timeout), name, (object, view, args), every, every_time)
-        named = {"every": every, "every_time": every_time, "timeout": find.left()}
-        return Ticket(self._worker, self._worker.call(self._inner.record, name, object, view, args, **named, **options))
-
-    def alarm(
-        self,
-        name: str,
-        object: str,
-        view: str,
-        args: Mapping[str, Any] | None = None,
-        *,
-        above: float | None = None,
-        below: float | None = None,
-        then: Iterable[Any] | None = None,
-        timeout: float | None = None,
-        **options: Unpack[CommandOptions],
-    ) -> Ticket:
-        """Test a view at every step, and fire once it is beyond a limit. `then` is a list as for `command_all`."""
-        then = list(then) if isinstance(then, Iterator) else then
-        # This finds any new objects.
-        past.alarm(find := _Finder(self, timeout), name, (object, view, args), above, below, then)
-        named = {"above": above, "below": below, "then": then, "timeout": find.left()}
-        return Ticket(self._worker, self._worker.call(self._inner.alarm, name, object, view, args, **named, **options))
-
-    def track(self, object: str, name: str, *args: Any, timeout: float | None = None, **named: Any) -> Ticket:
-        """As an object's `track`."""
-        (find := _Finder(self, timeout))(object)
-        return Ticket(
-            self._worker, self._worker.call(self._inner.track, object, name, *args, timeout=find.left(), **named)
-        )
-
     def tracked(
         self,
         object: str,
@@ -477,6 +377,21 @@ class Run:
         ends = {"until_step": until_step, "until_time": until_time, "timeout": timeout}
         return livesteer.WhatIf(self._worker.call(self._inner.branch, folder, skip=skip, add=add, **ends).folder)
 
+    command_all = _finding(aio.Run.command_all, lambda find, it: compound.group(find, it.commands))
+    schedule = _finding(
+        aio.Run.schedule,
+        lambda find, it: compound.schedule(find, it.object, it.command, it.args, it.at_step, it.at_time),
+    )
+    record = _finding(
+        aio.Run.record,
+        lambda find, it: past.record(find, it.name, (it.object, it.view, it.args), it.every, it.every_time),
+    )
+    alarm = _finding(
+        aio.Run.alarm,
+        lambda find, it: past.alarm(find, it.name, (it.object, it.view, it.args), it.above, it.below, it.then),
+    )
+    follow = _finding(aio.Run.follow, lambda find, it: find(it.object))
+    track = _finding(aio.Run.track, lambda find, it: find(it.object))
     cancel = _sending(aio.Run.cancel)
     define = _sending(aio.Run.define)
     forget = _sending(aio.Run.forget)

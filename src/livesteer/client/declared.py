@@ -68,15 +68,20 @@ def html_table(caption: str, rows: Iterable[Iterable[str]]) -> str:
     return f"<p><b>{escape(caption)}</b></p><table>{body}</table>"
 
 
+class _UnlessDeclared:
+    def __init__(self, method: Callable[..., Any]) -> None:
+        self._method = method
+
+    def __get__(self, owner: Declared | None, kind: type | None = None) -> Any:
+        name = self._method.__name__
+        if owner is not None and (name in owner.spec.views or name in owner.spec.commands):
+            return owner.__getattr__(name)
+        return self._method.__get__(owner, kind)
+
+
 def unless_declared(method: _Method) -> _Method:
     """For an object's method that gives way to a solver's own view or command of that name."""
-
-    def find(self: Declared) -> Any:
-        name = method.__name__
-        is_declared = name in self.spec.views or name in self.spec.commands
-        return self.__getattr__(name) if is_declared else method.__get__(self)
-
-    return cast(_Method, property(find, doc=method.__doc__))
+    return cast(_Method, _UnlessDeclared(method))
 
 
 class Declared:
