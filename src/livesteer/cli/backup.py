@@ -68,14 +68,8 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster, rema
 
     attempt = max(remains.attempt, last_attempt_in(source))
     seed = asyncio.run(restoring.make_seed(source, folder, old, attempt, carry=remains.carry))
-    kept = {
-        name: getattr(old, name)
-        for name in ("budget", "shared_cores", "gather_dir", "store_bytes", "allow_pause")
-        if old and not options.is_given(name)
-    }
-    if old:
-        kept |= {"heartbeat_s": old.heartbeat_s, "silence_s": old.silence_s}
-    else:
+    kept = options.settings_kept(old) if old else {}
+    if not old:
         new = replace(new, **{name: it for name, it in settings_in(source).items() if not options.is_given(name)})
     if seed.origin != seed.run_id:
         kept["branch"] = old.branch if old else Branch(seed.origin)

@@ -62,23 +62,19 @@ def connection_options(function: Callable[..., Any]) -> Callable[..., Any]:
 
 def connected(function: Callable[..., Any]) -> Callable[..., Any]:
     """Adds the connection's options to a command, which is then called with `run` and `as_json`."""
-
-    @connection_options
-    @wraps(function)
-    def command(target: str | None, token_file: Path | None, ca: Path | None, timeout: Any, **rest: Any) -> Any:
-        with open_run(target, token_file, ca, timeout) as run:
-            return function(run=run, **rest)
-
-    return command
+    return _opening(open_run, function)
 
 
 def connected_or_ended(function: Callable[..., Any]) -> Callable[..., Any]:
     """As `connected`, for a command that can also read a backup or a stopped run's folder."""
+    return _opening(open_run_or_files, function)
 
+
+def _opening(opener: Callable[..., Any], function: Callable[..., Any]) -> Callable[..., Any]:
     @connection_options
     @wraps(function)
     def command(target: str | None, token_file: Path | None, ca: Path | None, timeout: Any, **rest: Any) -> Any:
-        with open_run_or_files(target, token_file, ca, timeout) as run:
+        with opener(target, token_file, ca, timeout) as run:
             return function(run=run, **rest)
 
     return command

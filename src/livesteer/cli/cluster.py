@@ -172,21 +172,9 @@ def _moved(old: Cluster, new: Cluster) -> Cluster:
         raise UsageError(f"the run has {len(old.gateways)} gateways, and resumes only with as many. {cure}")
     if new.log.endpoints and not old.log.endpoints:
         raise UsageError(f"the run's log is in SQLite, and can't be moved to etcd. {cure}")
-    kept = [
-        name
-        for name in ("budget", "shared_cores", "gather_dir", "store_bytes", "allow_pause")
-        if not options.is_given(name)
-    ]
-    kept += [
-        "run_id",
-        "secret",
-        "restore",
-        "branch",
-        "heartbeat_s",
-        "silence_s",
-        *([] if new.log.endpoints and not new.log.peers else ["log"]),
-    ]
-    return replace(new, budget_id=options.budget_id(old), **{name: getattr(old, name) for name in kept})
+    own = ["run_id", "secret", "restore", "branch", *([] if new.log.endpoints and not new.log.peers else ["log"])]
+    kept = options.settings_kept(old) | {name: getattr(old, name) for name in own}
+    return replace(new, budget_id=options.budget_id(old), **kept)
 
 
 def _plan(

@@ -79,6 +79,12 @@ def is_given(name: str) -> bool:
     return click.get_current_context().get_parameter_source(name) not in (None, ParameterSource.DEFAULT)
 
 
+def settings_kept(old: Cluster) -> dict[str, Any]:
+    """The settings that a moved or restored run keeps: those that the command line doesn't give anew."""
+    names = ("budget", "shared_cores", "gather_dir", "store_bytes", "allow_pause", "heartbeat_s", "silence_s")
+    return {name: getattr(old, name) for name in names if not is_given(name)}
+
+
 def budget_id(old: Cluster) -> str:
     """For a resume of `old`."""
     return secrets.token_hex(4) if is_given("budget") else old.budget_id

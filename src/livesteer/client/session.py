@@ -105,7 +105,6 @@ class Session:
     """Sends a client's requests, and repeats them after a failover. `_calls` has those that are unanswered."""
 
     def __init__(self, places: list[Place], token: str, random: Random) -> None:
-        self.places = places
         self.token = token
         self.random = random
         self.loop = asyncio.get_running_loop()

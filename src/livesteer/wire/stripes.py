@@ -26,10 +26,10 @@ _opening: set[asyncio.Task[None]] = set()
 logger = logging.getLogger(__name__)
 
 
-def open_for(link: Link, address: str, keys: secure.Keys, greeting: Any, count: int = STRIPES) -> None:
+def open_for(link: Link, address: str, keys: secure.Keys, greeting: Any) -> None:
     """Give a link that was dialled its stripes, soon, if it leads to another machine. Each opens with `greeting`."""
-    if count and link.transport.get_extra_info("sslcontext"):
-        _opening.add(task := asyncio.create_task(_open(link, address, keys, greeting, count)))
+    if link.transport.get_extra_info("sslcontext"):
+        _opening.add(task := asyncio.create_task(_open(link, address, keys, greeting)))
         task.add_done_callback(_opening.discard)
 
 
@@ -42,7 +42,7 @@ def accept_for(link: Link, side: Link) -> None:
     side.send(None)
 
 
-async def _open(link: Link, address: str, keys: secure.Keys, greeting: Any, count: int) -> None:
+async def _open(link: Link, address: str, keys: secure.Keys, greeting: Any) -> None:
     """One at a time, so that both ends have them in the same order. If one can't be had, none is used."""
     heard: asyncio.Queue[object] = asyncio.Queue()
 
@@ -51,7 +51,7 @@ async def _open(link: Link, address: str, keys: secure.Keys, greeting: Any, coun
         link.close()
 
     try:
-        while len(link.sides) < count and not link.closed:
+        while len(link.sides) < STRIPES and not link.closed:
             side = await dial(address, _ANYTHING, lambda _, answer: heard.put_nowait(answer), lost, keys)
             if link.closed:
                 return side.close()
