@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.budget.test_upkeep import calls_in
 from tests.support import unmet
+from tests.support.budget.upkeep import calls_in
 from tests.support.rank.boundary.quiet import run  # noqa: F401
 
 CALL_S_MIN = 2e-7  # An idle step has 13, and has been timed at 4.7 µs or more.

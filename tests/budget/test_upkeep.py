@@ -1,24 +1,12 @@
 """What a solver's own calls cost and are charged, by counts and by a clock that the test moves."""
 
-import sys
-
 import numpy as np
 import pytest
 
 import livesteer
 from livesteer.budget import clock
+from tests.support.budget.upkeep import calls_in
 from tests.support.rank.boundary.quiet import run  # noqa: F401
-
-
-def calls_in(work):
-    """Of Python functions."""
-    calls = []
-    sys.setprofile(lambda frame, event, _: event == "call" and calls.append(frame.f_code.co_name))
-    try:
-        work()
-    finally:
-        sys.setprofile(None)
-    return calls
 
 
 def add_points(steering, name):

@@ -12,13 +12,13 @@ from livesteer.views import batch
 from tests.past import ponds
 from tests.past.ponds import Pond
 from tests.simulator.seams import watch
-from tests.simulator.test_budget import BUDGET
 from tests.simulator.traffic import Stream, Team, measure, probe
 from tests.support import unmet
 from tests.support.past.firm_monitors import STEP_S, ExpensivePond, day, order
 from tests.support.past.keeping import collect
 from tests.support.past.records import alarms, do, read
 from tests.support.simulator import tracks
+from tests.support.simulator.budget import BUDGET
 
 
 def problems(user):

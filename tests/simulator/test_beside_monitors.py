@@ -1,22 +1,8 @@
 """Commands while a record takes the monitors' half of the budget, and most queries are refused."""
 
-from contextlib import contextmanager
-
-from tests.simulator.cores import Costs
-from tests.simulator.test_budget import ACK_S, BUDGET, ONSET_S, started
-from tests.simulator.test_monitors import done
-from tests.simulator.traffic import Stream, Team, churn, measure, probe
-
-# The record takes 2.4% of a step, and four commands a second take 1.3.
-FULL = Costs(query_s=2e-4, command_s=8e-4, monitors_s=6e-4, upkeep_s=1.5e-4)
-
-
-@contextmanager
-def beside_a_record():
-    with started("ordinary", FULL) as world:
-        team = Team(world, "team", 40)
-        team.clients[0].call(lambda run: done(run.record("gauge", "row", "probe", {"field": "level", "at": (1, 0.5)})))
-        yield world, team, Stream(team, probe, 40, burst=4)
+from tests.simulator.traffic import Stream, churn, measure
+from tests.support.simulator.beside_monitors import beside_a_record
+from tests.support.simulator.budget import ACK_S, BUDGET, ONSET_S
 
 
 def test_a_few_commands_a_second_do_not_wait_behind_refused_queries():

@@ -29,14 +29,8 @@ from tests.simulator.traffic import (
     refine,
     slow_view,
 )
+from tests.support.simulator.budget import ACK_S, BUDGET, LASTING_S, LAYOUTS, ONSET_S, STATUS_ERROR, STEP_S, started
 
-BUDGET, STATUS_ERROR = 0.05, 0.01
-STEP_S, ACK_S = 0.1, 0.02
-LAYOUTS = {
-    "ordinary": {"lane": "boundary"},
-    "frames on shared cores, three gateways": {"lane": "", "gateways": 3},
-    "tuned": {"lane": "", "spare": True},
-}
 # What one user asks beside modest ones: a request, its rate, and over how many connections.
 OVERLOADS: dict[str, tuple[Request, float, int]] = {
     "ten times capacity": (probe, 1200, 30),
@@ -46,8 +40,6 @@ OVERLOADS: dict[str, tuple[Request, float, int]] = {
     "expensive views": (slow_view, 3, 30),
 }
 EXPENSIVE_QUERIES = Costs(query_s=6e-5)  # so that about 120 a second fit, and ten times as many are soon simulated
-# A user may start a burst ahead of the budget, which a run of a few seconds would show.
-ONSET_S, LASTING_S = 5, 25
 
 
 def require(holds: bool, kind: str, detail: object) -> None:
@@ -57,14 +49,6 @@ def require(holds: bool, kind: str, detail: object) -> None:
 
 def p99(streams: list[Stream]) -> float:
     return float(np.quantile([wait for it in streams for wait in it.waits], 0.99))
-
-
-@contextmanager
-def started(layout: str, costs: Costs) -> Iterator[CoreWorld]:
-    with CoreWorld(costs, **LAYOUTS[layout]) as world:
-        world.boot()
-        world.run(2)
-        yield world
 
 
 @pytest.mark.parametrize("imbalance", [0.0, 0.05], ids=["lockstep", "uneven"])

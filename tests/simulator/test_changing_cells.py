@@ -10,9 +10,9 @@ from livesteer import BadRequest
 from livesteer.rank.objects import copies
 from tests.simulator import cores
 from tests.simulator.loop import Process
-from tests.simulator.test_budget import BUDGET
 from tests.simulator.traffic import Stream, Team, confirmed_churn, measure, probe
 from tests.support import unmet
+from tests.support.simulator.budget import BUDGET
 
 RANKS = 3
 COSTS = cores.Costs(step_s=0.04, reduces=False, sway=0.4)

@@ -3,8 +3,8 @@
 import pytest
 
 from tests.simulator.cores import Costs
-from tests.simulator.test_budget import BUDGET, STEP_S, started
 from tests.simulator.traffic import Stream, Team, any_command, measure, probe
+from tests.support.simulator.budget import BUDGET, STEP_S, started
 
 
 @pytest.mark.parametrize("binding_s", [6e-4, 1e-3])

@@ -11,10 +11,10 @@ from livesteer.budget.controller import Controller
 from livesteer.gateway.admission import Admission
 from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.seams import watch
-from tests.simulator.test_beside_monitors import FULL, beside_a_record
-from tests.simulator.test_budget import started
 from tests.simulator.traffic import Stream, Team, any_command, measure, probe
 from tests.support import unmet
+from tests.support.simulator.beside_monitors import FULL, beside_a_record
+from tests.support.simulator.budget import started
 
 
 @pytest.mark.parametrize("once_s", [1e-4, 2.0])

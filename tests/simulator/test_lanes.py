@@ -23,9 +23,9 @@ from tests.simulator import cores
 from tests.simulator.cores import CoreWorld, Costly, Costs
 from tests.simulator.network import End
 from tests.simulator.seams import watch
-from tests.simulator.test_budget import BUDGET
 from tests.simulator.toy import MODULUS, PATCHES
 from tests.simulator.traffic import Stream, Team, churn, measure, probe
+from tests.support.simulator.budget import BUDGET
 
 OTHERS = [f"other{it}" for it in range(19)]
 # Each field takes a core 1.2% of a step of 600 ms.

@@ -3,9 +3,9 @@
 import pytest
 
 from tests.simulator.cores import CoreWorld, Costs
-from tests.simulator.test_budget import BUDGET
 from tests.simulator.traffic import Stream, Team, churn, measure, probe
 from tests.support import unmet
+from tests.support.simulator.budget import BUDGET
 
 
 @pytest.mark.parametrize(("step_s", "before", "more"), [(0.46, 35, 18), (1.0, 1, 60)])

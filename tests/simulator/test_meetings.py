@@ -10,10 +10,10 @@ import pytest
 import livesteer
 from livesteer.budget.batches import GAP_S_MAX
 from tests.simulator import cores
-from tests.simulator.test_budget import ACK_S, BUDGET, STATUS_ERROR
-from tests.simulator.test_monitors import done
 from tests.simulator.traffic import Stream, Team, confirmed_churn, measure
 from tests.support import unmet
+from tests.support.simulator.budget import ACK_S, BUDGET, STATUS_ERROR
+from tests.support.simulator.monitors import done
 
 
 class Tidal(cores.Costly):

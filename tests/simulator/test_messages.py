@@ -15,9 +15,9 @@ from livesteer.agent.ranks import NodeRanks
 from livesteer.wire import tree
 from tests.simulator.network import End
 from tests.simulator.seams import watch
-from tests.simulator.test_monitors import done
 from tests.simulator.traffic import Stream, Team, probe
 from tests.simulator.world import Shape, World
+from tests.support.simulator.monitors import done
 
 STEP_S = 0.1
 

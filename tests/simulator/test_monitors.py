@@ -14,6 +14,7 @@ from livesteer.rank.monitors.duties import Duty
 from livesteer.wire import api
 from tests.simulator.toy import Lazy
 from tests.simulator.world import Shape, World
+from tests.support.simulator.monitors import done
 
 KIND = "note"
 
@@ -84,10 +85,6 @@ def _kind(monkeypatch):
 
 def send(run, name, cost_us=0):
     return run._send(api.Call("", KIND, {"name": name, "cost_us": cost_us}), {}, None, {})
-
-
-async def done(sending):
-    return await (await sending).wait()
 
 
 def notes(job):

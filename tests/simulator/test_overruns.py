@@ -5,11 +5,11 @@ import pytest
 from livesteer.rank.boundary.presenter import Presenter
 from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.seams import watch
-from tests.simulator.test_budget import BUDGET
-from tests.simulator.test_monitors import done
 from tests.simulator.toy import PATCHES
 from tests.simulator.traffic import Stream, Team, measure
 from tests.support import unmet
+from tests.support.simulator.budget import BUDGET
+from tests.support.simulator.monitors import done
 
 SHORT_STEPS = Costs(step_s=0.002, monitors_s=5e-5, upkeep_s=3e-5, binding_s=0)
 ORDERED_S = 8e-5  # at every step while a monitor is in force. Upkeep is then 2.6%; real runs had 2.4 to 4.1.

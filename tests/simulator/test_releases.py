@@ -10,7 +10,7 @@ from livesteer.model.release import PROTOCOL, VERSION, Release
 from livesteer.wire import tree
 from livesteer.wire.link import Link
 from tests.simulator.seams import watch
-from tests.simulator.test_slow_parts import Site, running
+from tests.support.simulator.slow_parts import Site, running
 
 
 def restart(site: Site, role: str) -> None:

@@ -6,8 +6,8 @@ from dataclasses import replace
 import pytest
 
 from tests.simulator.cores import CoreWorld, Costs
-from tests.simulator.test_budget import ACK_S, BUDGET, STATUS_ERROR
 from tests.simulator.traffic import Stream, Team, churn, measure, probe
+from tests.support.simulator.budget import ACK_S, BUDGET, STATUS_ERROR
 
 STEP_S = 0.24
 # As on real machines, most of the cost is the same for few queries as for many. Ranks are done at different times.
