@@ -34,3 +34,17 @@ These were checked by reading.
 | `launch/test_replacing.py` | A successor that merely served is tested again. The station's word is gone, so its case demands a refusal, and success after `adopt` |
 | Restores in `launch/` | A copy's backup must hold its original's records again |
 | `faults/checks.py` | **Narrower, and not gone.** `ended` is excused only for a solver with no `last`, and only if the error names the true last step and the cure |
+
+## What stays eased
+
+Another model went through the rest. Each of these is now a [known issue](../docs/known-issues.md). Those that bugs 38, 167, 401, 466, 911, 943, 1030, 1035, 1330, 1522 and 1523 name are left out here.
+
+| Test | The strict form asks | Why it isn't met |
+|---|---|---|
+| `budget/test_monitors_pace.py` | Records get 2% beside 3% of upkeep, and 1.25% beside 10% | They get 1.5% and 0.5%. The first form would leave nothing for requests, and the second adds more to a run that is already over. Both are expected failures again |
+| `budget/test_controller.py` | A fetch of 10 s is shared by 20 steps | It is shared by 2,841. At 20 steps of 0.1 s, fetching would add 500%. The old form is an expected failure again |
+| `system/test_costly.py` | Replies under 10 steps apart at the default budget | That load can take 8%, so the limit is 30 there, and 10 at a budget of 20%. The host decides, so no mark could be strict |
+| `log/test_members.py` | The first refusal of a large load is `NoSpace` | [A flush of 184 MB can outlast a call](review-fault-tests.md#what-had-been-eased). The host's disk decides |
+| Tests that were written with a budget of 50% or 100% | The default budget | They were not run at 5% |
+
+The controller's test no longer expects a backlog to stop, since backlogs never do. It demands instead that their share is under 0.9 of the budget.

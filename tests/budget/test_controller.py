@@ -327,6 +327,13 @@ def test_an_expensive_fetch_is_shared_by_the_queries_of_several_steps(fetch_s, a
     assert run.rhythm.answer_steps == answer_steps
 
 
+@unmet("journal/review-put-back.md: answers are as far apart as the budget needs")
+def test_a_fetch_of_ten_seconds_still_leaves_an_answer_every_twenty_steps():
+    run = Run()
+    run.run(10, 0.001, fetch_s=10.0)
+    assert run.rhythm.answer_steps == 20
+
+
 @unmet("journal/audits.md: auditing a million triangles at each look is too expensive for that")
 def test_a_look_of_58_ms_still_leaves_an_answer_each_second():
     run = Run()

@@ -9,6 +9,7 @@ from livesteer.budget.monitors import MonitorsPace
 from livesteer.budget.reading import Reading, Spent
 from livesteer.model.entries import ALARM, RECORD, TRACK, Command
 from livesteer.model.monitors import Monitor
+from tests.support import unmet
 
 BUDGET, TARGET, KEPT = 0.05, 0.045, 0.0125
 STEPS = 5
@@ -48,6 +49,12 @@ class Ranks:
 )
 def test_records_that_are_too_expensive_soon_settle_at_what_the_budget_has_left(upkeep, answers, allowed):
     assert Ranks((RECORD, 0.08)).run(20, upkeep=upkeep, answers=answers).orders == pytest.approx(allowed)
+
+
+@unmet("journal/review-put-back.md: records get only what upkeep leaves of the target, or a tenth of the budget")
+@pytest.mark.parametrize(("upkeep", "allowed"), [(0.03, 0.02), (0.1, 0.0125)])
+def test_records_beside_much_upkeep_get_the_rest_of_the_budget_and_at_least_a_quarter(upkeep, allowed):
+    assert Ranks((RECORD, 0.08)).run(200, upkeep=upkeep).orders == pytest.approx(allowed)
 
 
 def test_records_leave_room_for_frames_that_are_too_cheap_to_be_given_up():
