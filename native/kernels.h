@@ -84,6 +84,7 @@ PyObject *py_spans(PyObject *module, PyObject *arrays);
 PyObject *py_watch_sigterm(PyObject *module, PyObject *unused);
 PyObject *py_take_sigterm(PyObject *module, PyObject *unused);
 PyObject *py_hold_sigterm(PyObject *module, PyObject *unused);
+PyObject *py_sigterm_will_kill(PyObject *module, PyObject *unused);
 PyObject *py_release_sigterm(PyObject *module, PyObject *unused);
 PyObject *py_guard_forks(PyObject *module, PyObject *ranges);
 PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given);

@@ -100,6 +100,7 @@ static PyMethodDef functions[] = {
     {"table", py_table, METH_VARARGS},
     {"take_sigterm", py_take_sigterm, METH_NOARGS},
     {"hold_sigterm", py_hold_sigterm, METH_NOARGS},
+    {"sigterm_will_kill", py_sigterm_will_kill, METH_NOARGS},
     {"release_sigterm", py_release_sigterm, METH_NOARGS},
     {"tally_points", shielded_tally_points, METH_VARARGS},
     {"trace", shielded_trace, METH_VARARGS},

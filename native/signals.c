@@ -1,7 +1,7 @@
 /* Lets a paused rank hear of SIGTERM, while the solver's own handler still gets it.
  *
- * Python's `signal` can't do that for a handler in C or Fortran, nor from a thread. A process that has no handler still
- * dies of the signal, but a pause holds it back until the paused step has been kept.
+ * Python's `signal` can't do that for a handler in C or Fortran, nor from a thread. A signal that comes within a pause
+ * is held back until the paused step has been published, since it or the solver's handler may end the process at once.
  */
 #include "kernels.h"
 
@@ -24,31 +24,43 @@ static void hear(int number, siginfo_t *info, void *context) {
 }
 
 static volatile sig_atomic_t holder, held;
+static struct sigaction displaced; /* `hold` stands in for this action. */
 
 static void hold(int number) {
-    if (getpid() != holder) { /* A command has forked this process. */
-        signal(number, SIG_DFL);
+    bool kills = displaced.sa_handler == SIG_DFL;
+    /* A command has forked this process, or a second signal is to reach the handler of a rank that hangs. */
+    if (getpid() != holder || (held && !kills)) {
+        sigaction(number, &displaced, NULL);
         raise(number);
     } else if (!held) {
         held = 1;
-        alarm(HELD_S_MAX);
+        if (kills) alarm(HELD_S_MAX);
     }
 }
 
-/* Holds back a SIGTERM that would kill the process, and says whether one has come. */
+/* Holds back SIGTERM, and says whether one has come. */
 PyObject *py_hold_sigterm(PyObject *module, PyObject *unused) {
     struct sigaction now;
-    if (!sigaction(SIGTERM, NULL, &now) && now.sa_handler == SIG_DFL) {
+    if (!held && !sigaction(SIGTERM, NULL, &now) && now.sa_handler != hold && now.sa_handler != SIG_IGN) {
         holder = getpid();
+        displaced = now;
         sigaction(SIGTERM, &(struct sigaction){.sa_handler = hold, .sa_flags = SA_RESTART}, NULL);
     }
     return PyBool_FromLong(held);
 }
 
+PyObject *py_sigterm_will_kill(PyObject *module, PyObject *unused) {
+    return PyBool_FromLong(held && displaced.sa_handler == SIG_DFL);
+}
+
 PyObject *py_release_sigterm(PyObject *module, PyObject *unused) {
     struct sigaction now;
-    if (!sigaction(SIGTERM, NULL, &now) && now.sa_handler == hold) signal(SIGTERM, SIG_DFL);
-    if (__atomic_exchange_n(&held, 0, __ATOMIC_RELAXED)) kill(getpid(), SIGTERM);
+    if (!sigaction(SIGTERM, NULL, &now) && now.sa_handler == hold) sigaction(SIGTERM, &displaced, NULL);
+    if (__atomic_exchange_n(&held, 0, __ATOMIC_RELAXED)) {
+        kill(getpid(), SIGTERM);
+        heard = 0; /* It has ended one pause, and must not end the next. */
+        if (PyErr_CheckSignals()) return NULL;
+    }
     Py_RETURN_NONE;
 }
 

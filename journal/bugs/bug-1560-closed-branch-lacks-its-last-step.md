@@ -12,12 +12,15 @@ After the block, `livesteer.open` on the branch's folder raised `Incomplete` for
 **Fix.** While a rank stands, it holds back a SIGTERM that would kill it, and says so in its next vote. All ranks then make that step the last, publish it, close, and die of the signal. This holds for any pause.
 The handler sets an alarm of 30 s, so that a rank which hangs still ends. If the BMI runner gets the signal within `end_step`, it makes its next step the last.
 
+A solver's own handler is held back too, but only until the paused step has been published, so records and `keep_every` maps have that step. The run is not closed and no alarm is set, since the handler may only ask for a checkpoint.
+If it then raises `SystemExit` on every rank, the ranks close before they leave, which gives the tracks their final maps. A second signal reaches the handler at once, for a rank that hangs.
+
 | Rejected | Why |
 |---|---|
 | Advance by one step before the signal | It logs a command that nobody sent, and a solver that catches the signal then goes two steps past the end. It gives no final map |
 | Store the paused step's maps | Copies are versioned by step, so that copy would keep out the finished step's. It gives no rows |
-| Hold the signal back from the solver's own handler too | Nothing tells a handler that exits from one that asks for a checkpoint. Closing the run would break the second kind, and the alarm could kill it while it saves |
+| Make the step the last for the solver's own handler too | Nothing tells beforehand a handler that exits from one that asks for a checkpoint. Closing the run would break the second kind, and the alarm could kill it while it saves |
 
-**What is left.** A handler that exits at once still ends the solver within the pause, and loses that step.
+**What is left.** A handler that calls C's `exit` or `os._exit` never returns, so the ranks can't close. As after any death, the tracks have no final map, and asking for one raises.
 
 **Tests.** `tests/system/test_closed_branches.py`, and `test_a_closed_branch_keeps_the_step_at_which_it_stood` in `tests/bmi/test_command.py`.

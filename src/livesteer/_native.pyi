@@ -145,9 +145,14 @@ def watch_sigterm() -> None:
 
 def take_sigterm() -> bool: ...
 def hold_sigterm() -> bool:
-    """Hold back a SIGTERM for which there is no handler, until `release_sigterm`. True once one has come."""
+    """Hold back SIGTERM until `release_sigterm`. True once one has come."""
 
-def release_sigterm() -> None: ...
+def sigterm_will_kill() -> bool:
+    """Whether one is being held back for which there is no handler."""
+
+def release_sigterm() -> None:
+    """It raises whatever the solver's handler raises."""
+
 def guard_forks(ranges: _Buffer, /) -> object:
     """While the result lives, a forked child gets copies of the memory in this table of addresses and sizes."""
 

@@ -102,6 +102,7 @@ class Steering:
         elif not self._is_in_a_fork():
             self._source.abandoned = True
             release(self._comm)
+        _native.release_sigterm()
 
     @property
     def index(self) -> int:
@@ -360,7 +361,7 @@ class Steering:
         self._time = time if type(time) is float else model_time(time)
         self._boundary.publish(self.step, self._time)
         if self._boundary.is_terminated:
-            self._die_of_sigterm()
+            self._pass_sigterm_on()
 
     def checkpoint(self, *, together: bool = False) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `publish` or `close`. Save rank 0's.
@@ -399,6 +400,7 @@ class Steering:
         no step for clients, and no later attempt can pass those commands without a checkpoint from after this call.
         """
         self._end()
+        _native.release_sigterm()
         # Other effects stay in the checkpoint, since an attempt that passes this step gets them from its next `apply`.
         return self._commands.take_effects() if self._closing_ran else NOTHING
 
@@ -419,9 +421,11 @@ class Steering:
 
     def _apply(self, last: bool) -> frozenset[str]:
         boundary, time = self._boundary, self._commands.timeline.time
+        if boundary.is_terminated:  # The solver has not published the paused step.
+            self._pass_sigterm_on()
         if not last:
             effects = boundary.apply(self.step, time)
-            if not boundary.is_terminated:
+            if not (boundary.is_terminated and anywhere(self._comm, _native.sigterm_will_kill())):
                 return effects
         self._commands.move(END)
         if not (boundary.apply_last(self.step, time) if last else boundary.make_last(self.step)):
@@ -455,13 +459,26 @@ class Steering:
         if self._unsaved and not self._ledger.pending:
             self._unsaved.check(self.step)
 
-    def _die_of_sigterm(self) -> None:
-        """One came in a pause, and has been held back so that the paused step could be kept as the last. Collective."""
+    def _pass_sigterm_on(self) -> None:
+        """One came in a pause, and has been held back until the monitors had the paused step. Collective."""
+        self._boundary.is_terminated = False
+        if self._commands.is_ending:  # The solver has no handler, so that step was made the last.
+            try:
+                self._end(meets=True)
+            finally:
+                _native.release_sigterm()
+                os.kill(self._pid, signal.SIGTERM)  # It may have come only to another rank.
+            return
+        anywhere(self._comm, True)  # mpiexec may kill the other ranks as soon as one has exited.
+        goes_on = True
         try:
-            self._end(meets=True)
-        finally:
             _native.release_sigterm()
-            os.kill(self._pid, signal.SIGTERM)  # It may have come only to another rank.
+        except SystemExit:
+            goes_on = False
+            raise
+        finally:
+            if not anywhere(self._comm, goes_on):  # Closing gives the tracks their final maps.
+                self._end(meets=True)
 
     def _go_on_unkept(self) -> frozenset[str]:
         if self._comm.rank == 0:

@@ -109,7 +109,7 @@ class Boundary:
         )
         self.looking = Looking(self._bindings.refreshed)
         self.before_paused_frame: Callable[[], object] = bool  # A pause has no other place to update parameters.
-        self.is_terminated = False  # True if a rank with no handler for SIGTERM has had one in a pause.
+        self.is_terminated = False  # True if a rank has had SIGTERM in a pause, and is still holding it back.
 
         # The solver's reductions.
         self._agreed = False  # True if it has had one since the last `apply`.
