@@ -21,12 +21,17 @@ from livesteer.launch.local import LocalCluster, importing_beside, load_saved
 from livesteer.launch.supervisor_process import tail
 from livesteer.log.branch import Wish
 from livesteer.model.cluster import Branch, load_cluster
-from livesteer.model.entries import Branching, Command
+from livesteer.model.entries import ADVANCE, PROCEED, Branching, Command
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.wire import api
 
 Progress = bool | Callable[[api.Status], None] | None
 _LOOK_S, _END_S = 0.1, 10.0
+_SEARCHED_MAX = 1000  # of the newest commands
+_BEYOND = (
+    "the branch has been told to go on, so it can't stand at its end. Make the branch again, or read what it has kept "
+    "with livesteer.open, or go on with `livesteer run`"
+)
 
 
 class WhatIf:
@@ -40,7 +45,7 @@ class WhatIf:
         cluster = load_cluster(self.folder)
         if not cluster.branch:
             raise UsageError(f"the run in {self.folder} is not a branch")
-        self._branch = cluster.branch
+        self._end = Branching(until_step=cluster.branch.until_step, until_time=cluster.branch.until_time)
         self.run_id = cluster.run_id
         self.checkpoint = self.folder / cluster.branch.checkpoint if cluster.branch.checkpoint else None
         self.checkpoint_step = cluster.branch.checkpoint_step
@@ -101,10 +106,12 @@ class WhatIf:
         with ExitStack() as stack:
             with importing_beside(words):
                 stack.enter_context(cluster)
+                _refuse_if_advanced(cluster, self._end)
                 env = {"PYTHONUNBUFFERED": "1", "LIVESTEER_MUST_STAND": "1"}
                 cluster.start_command(words, env=env, ranks=ranks if ranks > 1 else None)
-            with _showing(self._branch, progress) as show, cluster.connect() as run:
-                while not _has_arrived(cluster, run, self._branch, show):
+            with _showing(self._end, progress) as show, cluster.connect() as run:
+                reached: set[int] = set()
+                while not _has_arrived(cluster, run, self._end, show, reached):
                     if given_up.wait(_LOOK_S):
                         raise Unavailable("the start of the branch was cancelled")
             stack.callback(_end, cluster)
@@ -134,7 +141,7 @@ class AsyncWhatIf(WhatIf):
             await asyncio.shield(asyncio.wrap_future(closing))
 
 
-def describe(status: api.Status, branch: Branch) -> str:
+def describe(status: api.Status, branch: Branch | Branching) -> str:
     """How far a branch has come, for people."""
     if status.step is None:
         return "The branch is starting."
@@ -146,7 +153,7 @@ def describe(status: api.Status, branch: Branch) -> str:
 
 
 @contextmanager
-def _showing(branch: Branch, progress: Progress) -> Iterator[Callable[[api.Status], None]]:
+def _showing(branch: Branching, progress: Progress) -> Iterator[Callable[[api.Status], None]]:
     if callable(progress):
         yield progress
     elif progress or (progress is None and ("ipykernel" in sys.modules or (sys.stderr and sys.stderr.isatty()))):
@@ -158,22 +165,36 @@ def _showing(branch: Branch, progress: Progress) -> Iterator[Callable[[api.Statu
         yield lambda status: None
 
 
-def _has_arrived(cluster: LocalCluster, run: blocking.Run, branch: Branch, show: Callable[[api.Status], None]) -> bool:
+def _refuse_if_advanced(cluster: LocalCluster, end: Branching) -> None:
+    """It comes before the solver starts, since a new attempt would undo the records of the later steps."""
+    newest = []
+    with suppress(SteeringError), cluster.connect() as run:
+        newest = [it for it in run.history(limit=_SEARCHED_MAX) if not it.command.key]
+    for it in [it.outcome for it in newest if it.command.name in (ADVANCE, PROCEED) and it.outcome]:
+        if it.status == "applied" and end.has_reached_end(it.step or 0, it.time):
+            raise LaunchError(_BEYOND)
+
+
+def _has_arrived(
+    cluster: LocalCluster, run: blocking.Run, end: Branching, show: Callable[[api.Status], None], reached: set[int]
+) -> bool:
+    """`reached` collects the steps that have been seen at or beyond the end. A branch that stands has only one."""
     cluster.check()
-    is_running, end = (
-        cluster.simulation_running(),
-        Branching(until_step=branch.until_step, until_time=branch.until_time),
-    )
+    is_running = cluster.simulation_running()
     with suppress(SteeringError):
         if not is_running and cluster.has_attached():
             wait_until_saved(cluster.connect)
         show(status := run.status())
-        if status.state == "ended" and status.step is not None and end.has_reached_end(status.step, status.time):
-            return True  # That was the solver's own last step, which is served as any run's is.
+        if status.step is not None and end.has_reached_end(status.step, status.time):
+            if status.state == "ended":
+                return True  # That was the solver's own last step, which is served as any run's is.
+            reached |= {status.step} if status.state == "running" else set()
         if status.state == ("paused" if end.has_end else "running") and status.applied >= status.logged:
             run.alarms()  # This has them tested up to here, which may log a firing.
             newest = run.history(limit=1)[:1]
             return all([it.index <= status.applied and (it.outcome or it.command.at_step is not None) for it in newest])
+    if len(reached) > 1:
+        raise LaunchError(_BEYOND)
     if not is_running:
         raise LaunchError(f"the solver has ended before the branch was ready. {tail(cluster.logs / 'simulation.log')}")
     return False
