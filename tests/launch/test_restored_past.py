@@ -49,7 +49,7 @@ def test_no_attempt_gets_the_number_of_one_that_began_while_the_backup_was_taken
 
 @pytest.mark.parametrize("kind", ["restore", "branch"])
 def test_the_tracks_files_and_the_checkpoint_are_synced(site, backup, kind, monkeypatch):
-    (site.home / "state").write_bytes(b"fields")
+    (site.home / "state").write_text(f"fields of {load_cluster(site.folder).run_id}")
     synced = set()
     monkeypatch.setattr(os, "fsync", lambda fd: synced.add(Path(os.readlink(f"/proc/self/fd/{fd}"))))
     folder = begin_anew(site, kind, "--checkpoint", site.home / "state")

@@ -56,7 +56,9 @@ def test_a_clusters_branch_keeps_its_own_identity_through_a_backup_and_another_b
     (site.home / "bytes").write_bytes(bytes.fromhex(json.loads((site.home / "first.json").read_text())["steering"]))
     (site.home / "empty").touch()
     (site.home / "hollow/step20").mkdir(parents=True)
+    (site.home / "junk").write_bytes(bytes(range(256)))
     for options, complaint in (
+        (["--checkpoint", "junk"], "holds no data"),
         (["--checkpoint", "empty"], "holds no data"),
         (["--checkpoint", "hollow"], "holds no data"),
         (["--checkpoint", "bytes", "--skip", 2], "has applied command 2"),

@@ -11,10 +11,12 @@ import os
 import secrets
 import shutil
 import sqlite3
+from base64 import b64encode
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from itertools import chain
+from mmap import PROT_READ, mmap
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -51,6 +53,14 @@ from livesteer.wire import codec, packed
 
 _CHECKPOINTS = "checkpoints"  # in a branch's folder
 _PROGRESS_BYTES_MAX = 256 << 20
+_COMPRESSED = (
+    b"PK\3\4",
+    b"\x1f\x8b",
+    b"BZh",
+    b"\xfd7zXZ",
+    b"(\xb5/\xfd",
+    b"\x89HDF",
+)  # zip, gzip, bzip2, xz, zstd, HDF5
 
 
 def from_connection(
@@ -77,8 +87,11 @@ def from_folder(
     old = load_cluster(parent)
     if checkpoint and folder.is_relative_to(checkpoint):
         raise UsageError(f"{folder} is inside the checkpoint, which is to be copied there; name another folder")
-    if checkpoint and not any(map(_has_data, chain([checkpoint], checkpoint.rglob("*")))):
-        raise UsageError(f"{checkpoint} holds no data, so it is no checkpoint; name the file or folder of one")
+    if checkpoint and not any(_may_be_of(old.origin, it) for it in chain([checkpoint], checkpoint.rglob("*"))):
+        raise UsageError(
+            f"{checkpoint} holds no data from this run's checkpoint(), as bytes, hex or base64. Name a checkpoint. "
+            "If the solver stores those in another form, leave --checkpoint out, and start it from your own copy"
+        )
     with _filling(folder), ExitStack() as stack:
         if wish.takes_over:
             stack.enter_context(_replacing(parent, old, folder))
@@ -200,9 +213,15 @@ def _copy_checkpoint(
     return None, None
 
 
-def _has_data(path: Path) -> bool:
-    with suppress(FileNotFoundError):  # A live solver prunes its checkpoints.
-        return path.is_file() and path.stat().st_size > 0
+def _may_be_of(run_id: str, path: Path) -> bool:
+    """Whether the file has the run's id, as the bytes from `checkpoint()` do, or may hide it by compression."""
+    own = run_id.encode()
+    forms = [own, own.hex().encode(), own.hex().upper().encode(), *[b64encode(own[it:])[:-4] for it in range(3)]]
+    if not path.is_file():
+        return False
+    # A live solver prunes its checkpoints, and an empty file can't be mapped.
+    with suppress(FileNotFoundError, ValueError), path.open("rb") as file, mmap(file.fileno(), 0, prot=PROT_READ) as it:
+        return it[:8].startswith(_COMPRESSED) or any(it.find(form) >= 0 for form in forms)
     return False
 
 
