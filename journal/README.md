@@ -196,6 +196,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [The log: going on without a member that is lost for good](log-absent-member.md)
 - [The log: one way to restore and to move a run](log-restoring.md)
 - [Branches: a new run on a copy of the log](branching.md)
+- [Telling whether a branch solves its parent's problem](same-problem.md)
 - [A model's testing of recovery](recovery-testing.md)
 - [Testing the upgrade from earlier releases](upgrade-testing.md)
 - [The log: slow disks, and a week of commands](log-staying-quick.md)

@@ -269,3 +269,13 @@ def test_the_large_arrays_of_additions_are_checked_and_never_reach_the_parent(pa
         other.advance().wait()
         wait_until(lambda: other.status().step == end + 1)
         assert other["breach"].values().value["wind"] == pytest.approx(2 + other.status().time / 100_000, abs=1e-9)
+
+
+def test_one_from_the_beginning_is_refused_with_another_seed_until_its_note_is_removed(parent, tmp_path):
+    what_if, solver = parent[1].branch(tmp_path / "seeded", until_step=5), [*SALTMARSH, *PROBLEM, "--seed", "77"]
+    note = next(what_if.folder.glob("problem-*"))
+    with pytest.raises(LaunchError, match=f"differs from the parent in .*water.* remove {note}"), what_if.start(solver):
+        pass
+    note.unlink()
+    with what_if.start(solver, timeout=TIMEOUT_S) as other:
+        assert other.status().step == 5

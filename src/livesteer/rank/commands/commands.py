@@ -71,6 +71,7 @@ from livesteer.rank.commands.outcomes import Outcomes
 from livesteer.rank.commands.overruns import Stopwatch
 from livesteer.rank.commands.pauses import Pauses
 from livesteer.rank.commands.plans import Plans
+from livesteer.rank.commands.problem import Problem
 from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.saves import Saves
 from livesteer.rank.commands.schedules import Moment, Pace, Schedules, unpriced_handlers
@@ -84,7 +85,6 @@ from livesteer.rank.log.fates import Fates
 from livesteer.rank.log.ledger import Ledger, decode_command
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.log.payloads import Payloads
-from livesteer.rank.log.problem import Problem
 from livesteer.rank.log.repeats import FINAL, Repeats
 from livesteer.rank.phase import (
     APPLIED,
@@ -219,7 +219,7 @@ class Commands:
         reactions = self._reactions.by_effect
         reacts = reactions and (schedules.waiting or self._plans.may_cause(reactions))
         actions = schedules.for_fields or self._out_of_turn.waiting
-        return bool(self._repeats.steps or actions or reacts or self.pauses.pending)
+        return bool(self._repeats.steps or actions or reacts or self.pauses.pending or self._problem)
 
     @property
     def busy(self) -> bool:
@@ -378,7 +378,7 @@ class Commands:
             self.deletions.write()
         if self._problem:
             problem, self._problem = self._problem, None
-            if why := problem.objection([it.spec for it in self.targets.values()]):
+            if why := problem.objection(self.targets.values()):
                 self._outcomes.diverge(why)
         if self._inherited:
             inherited, self._inherited = self._inherited, {}
@@ -711,7 +711,7 @@ class Commands:
     def _may_run_first(self) -> bool:
         """False if anything that needs a collective may have to come before the entries. Actions are seen to later."""
         reacts = self._plans.running and self._plans.may_cause(self._reactions.by_effect)
-        comes_first = reacts or self._out_of_turn.waiting or self._old_timed or self._inherited
+        comes_first = reacts or self._out_of_turn.waiting or self._old_timed or self._inherited or self._problem
         return not (comes_first or self._outcomes.diverged or self.timeline.step > self._repeats.closing_step)
 
     def _sharing_a_vote(self, last: int, passed_over: int = 0) -> list[Command]:
