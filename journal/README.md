@@ -317,6 +317,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Review of the tests that changed with what a stored result covers](review-stored-results.md)
 - [Review of the tests that changed with setters, registered memory and thin writes](review-writes.md)
 - [Why the source grew while its rules got simpler](size-of-the-source.md)
+- [A second search for waste, and where the growth is](second-pruning.md)
 - [A dip of two seconds refused a query that had a minute](dip-in-the-rate.md)
 - [Review of the console's changed tests](review-console.md)
 - [Review of the tests that changed with the log's home](review-one-home.md)

@@ -2,7 +2,7 @@
 
 The aim of 0.3.0 was to end every known loss and wrong answer, and to leave `src/` no larger than at f1502234, apart from the checking mode. **That second aim was missed by about 2,300 lines,** or 2.6%. A search for waste afterwards found 38 lines. To get back to the old size, a feature has to go.
 
-Counts include comments and blank lines. They were taken with `git diff --numstat f1502234 -- src` shortly before the release, so its last fixes are missing.
+Counts include comments and blank lines. They were taken with `git diff --numstat f1502234 -- src` when `src/livesteer` had about 88,000 lines. It grew by 10,000 more before the release, and [a second search](second-pruning.md) has the later count.
 
 ## Where the lines went
 
