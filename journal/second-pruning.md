@@ -27,7 +27,7 @@ We expected the new features to have left their predecessors behind, and found n
 |---|---|---|
 | The ranks' list of monitors in `RunPosition` | About 40 | It is no second opinion. Only the ranks know that they stopped a monitor for its cost, and which monitors a checkpoint has that is newer than a restored log. It is also a stored note. [conflicts](conflicts.md) has the details |
 | The memory store, a local cluster's fault controls and routes, and a log member's command line | About 200 | Only tests and the fault harness use them, but those need them. Moving them would only change the count |
-| etcd's gRPC transport, beside the JSON one | 86 | It is a documented extra |
+| etcd's gRPC transport, beside the JSON one | 86 | It is the only way into an existing etcd whose JSON interface refuses the client's certificate |
 | `query` and `query_all` in both clients | About 30 | The blocking forms build the reply in the caller's thread, and not on the loop that other threads share |
 | Writing and syncing a file, and opening SQLite with no locks, in about ten places each | 1 to 4 each | A helper would save no lines, and the order of the syncs differs between them |
 | The client's checks of whole numbers, in four places | About 15 | They differ in whether they take `True` or `3.0`, so one rule would change what is accepted |
