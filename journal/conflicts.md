@@ -114,3 +114,6 @@ An index can't say whether a reply shows a schedule's action, since an action ha
 The log's state keeps each such entry's boxes (`Deferred` in `log/acting.py`), for as long as it keeps its moves: at least the newest 4,096 schedules, and 32 writes of a parameter. A snapshot from before this change lacks those of its waiting schedules, so they count only where they were logged.
 
 A bare index has no step. To take the step of its entry would be safe, but once another user's schedule had acted, no fresh look could clear the conflict until somebody logged a command. So it takes the newest step that its sender has `seen`, and with none, only entries count.
+
+The referee scans those entries for each command. With 0, 40 and 1,000 schedules of another user waiting on the same field, it took 4, 11 and 69 µs of CPU time for a plain write, and 5, 29 and 446 µs for one with a basis
+(the best of seven times 200 calls, on a busy machine). Generators in the test of two boxes had made the last figure 2,392. So with hundreds of waiting schedules, `based_on` slows an ack by more than the tenth that was aimed at.

@@ -71,10 +71,10 @@ def test_a_gather_that_is_put_back_erases_no_wall_of_anothers(shared_run, tmp_pa
     assert water.scatter("bed", saved).wait().status == "applied"
 
 
-def test_a_gather_that_is_put_back_erases_no_wall_that_was_scheduled_before_it(shared_run):
-    *_, owner, ann = shared_run
-    water, step = ann["water"], owner.status().step + 400
-    wall = owner.schedule("water", "add", {"field": "bed", "value": 1.0}, at_step=step)
+def test_a_gather_that_is_put_back_erases_no_wall_that_was_scheduled_before_it(shared_run, site):
+    folder, _, owner, ann = shared_run
+    water, step = owner["water"], owner.status().step + 400
+    wall = ann.schedule("water", "add", {"field": "bed", "value": 1.0}, at_step=step)
     wall.wait()
     saved = water.gather("bed")
     assert saved.step < step and saved.index == wall.index
@@ -82,6 +82,10 @@ def test_a_gather_that_is_put_back_erases_no_wall_that_was_scheduled_before_it(s
     with pytest.raises(livesteer.Conflict) as conflict:
         water.scatter("bed", saved)
     assert indices(conflict.value.entries) == [wall.index]
+    shell = ("livesteer", "command", "water", "add", "bed", "0", "--dir", folder, "--based-on")
+    code, said = site.call(*shell, f"{saved.index}@{saved.step}")
+    assert code == 1 and f"command {wall.index} has written" in said
+    assert site.call(*shell, "1@")[0] == 2 and site.call(*shell, f"{saved.index}@{step}")[0] == 0
     assert water.scatter("bed", water.gather("bed")).wait().status == "applied"
 
 

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import re
 import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial, wraps
+from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -26,7 +28,9 @@ _ENDINGS = [it for it in signal.Signals if it.name in ("SIGINT", "SIGTERM", "SIG
 
 _OPTIONS = (
     click.option(
-        "--based-on", type=click.IntRange(min=0), metavar="INDEX", help="Refuse it if a later write overlaps it."
+        "--based-on",
+        metavar="INDEX[@STEP]",
+        help="Refuse it if a later write overlaps it. With the reply's step, that includes earlier schedules' actions.",
     ),
     click.option("--note", help="Say why, for the history."),
     click.option("--override", is_flag=True, help="End another user's forcing, or write to a place that is held."),
@@ -41,7 +45,7 @@ def sending(function: Callable[..., Send]) -> Callable[..., Any]:
 
     @wraps(function)
     def command(run: Run, as_json: bool, wait: bool, based_on: Any, note: Any, override: bool, **rest: Any) -> None:
-        given = {"based_on": based_on, "note": note, "override": override or None}
+        given = {"based_on": _basis(run, based_on), "note": note, "override": override or None}
         options = {name: it for name, it in given.items() if it is not None}
         _follow(run, partial(function(run=run, **rest), **options), wait, as_json)
 
@@ -49,6 +53,15 @@ def sending(function: Callable[..., Send]) -> Callable[..., Any]:
     for option in reversed(_OPTIONS):
         made = option(made)
     return made
+
+
+def _basis(run: Run, text: str | None) -> Any:
+    if text is None:
+        return None
+    if not (found := re.fullmatch(r"(\d{1,18})(?:@(\d{1,18}))?", text)):
+        raise click.BadParameter("give a reply's index and step, such as 12@340", param_hint="--based-on")
+    index, step = int(found[1]), found[2]
+    return SimpleNamespace(run_id=run.run_id, attempt=0, index=index, step=int(step)) if step else index
 
 
 def command_arguments(target: Object, command: str, words: tuple[str, ...]) -> dict[str, Any]:

@@ -35,14 +35,15 @@ def eventual_writes(command: Command) -> list[Write]:
 
 
 def overlap(ours: Sequence[Write], theirs: Sequence[Write]) -> bool:
-    """`log/footprints.py` has the same test in the form for many entries."""
-    return any(
-        one.key == other.key
-        and (one.name == other.name or None in (one.name, other.name))
-        and (not (one.box and other.box) or _share_volume(one.box, other.box))
-        for one in ours
-        for other in theirs
-    )
+    """`log/footprints.py` has the same test in the form for many entries. This one is on an ack's path too."""
+    for key, name, box in ours:
+        x0, y0, z0, x1, y1, z1 = box or EVERYWHERE
+        for its_key, its_name, its_box in theirs:
+            if key == its_key and (name == its_name or name is None or its_name is None):
+                left, bottom, floor, right, top, ceiling = its_box or EVERYWHERE
+                if x0 < right and left < x1 and y0 < top and bottom < y1 and z0 < ceiling and floor < z1:
+                    return True
+    return False
 
 
 def box_round(boxes: Iterable[Box]) -> Box:
@@ -75,10 +76,6 @@ def box_of(region: Any, margin: Sequence[float] = ()) -> Box | None:
         box[axis] -= wider
         box[axis + 3] += wider
     return tuple(box)
-
-
-def _share_volume(one: Box, other: Box) -> bool:
-    return all(one[axis] < other[axis + 3] and other[axis] < one[axis + 3] for axis in range(3))
 
 
 def _writes_of(command: Command) -> list[Write]:
