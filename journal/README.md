@@ -57,6 +57,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 ## Frames and the boundary
 
 - [What a rank pays at each step, and a short way through it](short-way.md)
+- [Answering while the ranks wait in the reduction](answers-in-the-wait.md)
 - [What a node pays for queries: messages, frames and monitors](fewer-wakes.md)
 - [Answering during the step, on shared cores](answering-during-the-step.md)
 - [Frames hold the fields that are read](fields-that-are-read.md)
