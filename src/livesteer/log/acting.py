@@ -116,9 +116,10 @@ class Acting(Struct):
             self._drop_old_schedules(amend)
 
     def note(self, outcomes: Iterable[Outcome]) -> None:
-        """Takes in the outcomes of entries and of actions."""
-        for outcome in [it for it in outcomes if it.index in self.awaited]:
-            index, subjects = outcome.index, self.awaited[outcome.index]
+        """Takes in the outcomes of entries and of actions. What runs out of turn has both, and its action is first."""
+        for outcome in sorted([it for it in outcomes if it.index in self.awaited], key=lambda it: not it.action):
+            if (subjects := self.awaited.get(index := outcome.index)) is None:
+                continue
             moves = [next((it for it in self.moves.get(at, ())[::-1] if it.index == index), None) for at in subjects]
             is_schedule = any([it.kind == SCHEDULE for it in moves if it])
             for move in filter(None, moves):
