@@ -90,7 +90,7 @@ class _Terminal:
             from livesteer.launch.what_if import describe
 
             with suppress(SteeringError), self._cluster.connect(timeout=1.0) as run:
-                self.say(describe(status := run.status(), branch))
+                self.say(describe(status := run.status(), branch.end))
                 self._progress_at = math.inf if status.state in ("paused", "ended", "dead") else self._progress_at
             self._progress_at = max(self._progress_at, time.monotonic() + PROGRESS_S)
         if time.monotonic() > self._remark_at:
@@ -400,7 +400,7 @@ def _name_log(cluster: LocalCluster, terminal: _Terminal) -> None:
     try:
         terminal.say(f"The command log is {cluster.export_log(EXPORT_S)}")
     except (SteeringError, TimeoutError) as error:
-        terminal.say(f"The command log stays in etcd, which gave no copy: {error or 'no answer'}", err=True)
+        terminal.say(f"The command log stays in etcd, which gave no copy: {str(error) or 'no answer'}", err=True)
 
 
 COMMANDS = [demo, run]

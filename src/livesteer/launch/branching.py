@@ -192,8 +192,7 @@ def _seed(
     made = Branch(
         whole.run_id, 0, str(copy.relative_to(folder)) if copy else "", step, wish.until_step, wish.until_time
     )
-    has_end = wish.until_step is not None or wish.until_time is not None
-    return replace(cluster, restore=seed.restore, branch=made, allow_pause=cluster.allow_pause or has_end)
+    return replace(cluster, restore=seed.restore, branch=made, allow_pause=cluster.allow_pause or made.end.has_end)
 
 
 def _copy_checkpoint(

@@ -20,7 +20,7 @@ from livesteer.launch.folder import LaunchError
 from livesteer.launch.local import LocalCluster, importing_beside, load_saved
 from livesteer.launch.supervisor_process import tail
 from livesteer.log.branch import Wish
-from livesteer.model.cluster import Branch, load_cluster
+from livesteer.model.cluster import load_cluster
 from livesteer.model.entries import ADVANCE, PROCEED, Branching, Command
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.wire import api
@@ -45,7 +45,7 @@ class WhatIf:
         cluster = load_cluster(self.folder)
         if not cluster.branch:
             raise UsageError(f"the run in {self.folder} is not a branch")
-        self._end = Branching(until_step=cluster.branch.until_step, until_time=cluster.branch.until_time)
+        self._end = cluster.branch.end
         self.run_id = cluster.run_id
         self.checkpoint = self.folder / cluster.branch.checkpoint if cluster.branch.checkpoint else None
         self.checkpoint_step = cluster.branch.checkpoint_step
@@ -141,7 +141,7 @@ class AsyncWhatIf(WhatIf):
             await asyncio.shield(asyncio.wrap_future(closing))
 
 
-def describe(status: api.Status, branch: Branch | Branching) -> str:
+def describe(status: api.Status, branch: Branching) -> str:
     """How far a branch has come, for people."""
     if status.step is None:
         return "The branch is starting."

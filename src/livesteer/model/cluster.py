@@ -10,6 +10,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
+from livesteer.model.entries import Branching
 from livesteer.model.errors import UsageError
 from livesteer.model.release import PROTOCOL
 
@@ -90,6 +91,10 @@ class Branch(Struct, frozen=True, forbid_unknown_fields=True):
     checkpoint_step: int | None = None
     until_step: int | None = None  # These two are the log's, for showing how far it has come.
     until_time: float | None = None
+
+    @property
+    def end(self) -> Branching:
+        return Branching(until_step=self.until_step, until_time=self.until_time)
 
 
 class Cluster(Struct, dict=True, forbid_unknown_fields=True):

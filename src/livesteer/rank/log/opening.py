@@ -26,7 +26,6 @@ from livesteer.model.entries import (
     FORMAT,
     TRACK,
     Blob,
-    Branching,
     Checkpoint,
     Command,
     Entry,
@@ -162,7 +161,7 @@ class LogSource:
         cluster = load_cluster(self._folder)
         check_not_replaced(Path(self._folder), cluster.run_id)
         if cluster.branch and progress and os.environ.get("LIVESTEER_MUST_STAND"):  # `WhatIf.start` sets it.
-            end = Branching(until_step=cluster.branch.until_step, until_time=cluster.branch.until_time)
+            end = cluster.branch.end
             if end.has_reached_end(progress.step, progress.time):
                 raise UsageError(
                     f"the solver's checkpoint is of step {progress.step}, so the branch can't stand at its end. Make "
