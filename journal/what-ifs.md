@@ -28,7 +28,21 @@ So one mechanism stays, in `rank/commands/out_of_turn.py`, and only branches use
 
 ## What it cost
 
-The aim was less code than in f1502234, and that was missed. The files for resumes, replays and the making of branches had 1,494 lines there, and have about 1,700. The client's calls, `start`, the shell command and the backup route add about 470.
+The aim was less code than in f1502234, and that was missed: 1,856 lines became 2,883. Without the two rows that are wholly new, it is 2,187.
+These are whole files, comments included. They leave out what resumes and branches add to files with another job, such as `rank/commands/commands`, `log/records` and `gateway/past/alarms`.
+
+| Job | Files on either side | At f1502234 | Now |
+|---|---|---|---|
+| Beginning an attempt, and replays | `log/resume`, `log/script`, `rank/log/opening` | 928 | 920 |
+| Repeating commands | `rank/log/repeats`, `rank/log/revisions`, `rank/log/sender`, `rank/log/deletions`, `rank/log/takeover`, `rank/commands/outcomes` | 538 | 562 |
+| Skips, firings and additions | `log/firings`, `log/branch`, `rank/commands/firings`, `rank/commands/out_of_turn` | 146 | 331 |
+| Making a branch's folder | `launch/branching`, `launch/checkpoints` | 211 | 272 |
+| The shell command | Part of `cli/backup`, and now `cli/branch` | 33 | 102 |
+| New: branching through a connection, `start`, and `save` | `client/branches`, `front/backup`, `launch/what_if`, `rank/commands/saves` | 0 | 471 |
+| New: [comparing the problem](same-problem.md) | `rank/commands/problem`, `rank/objects/sketch` | 0 | 225 |
+
+A last search found nothing of size to delete. Every function in the first rows has a caller, and no five lines of logic are repeated. What edits in place have left behind (`skipping`, `undoing`, `kept` and the old closings) is what opens stored logs.
+Making a branch's log took over the work of the firings' files and added ends and additions, and running out of turn stayed, for the reason above.
 
 ## Wrong guesses
 
