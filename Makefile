@@ -21,7 +21,10 @@ test: $(VENV)/.dev tools amrex paraview warm bytecode
 	$(VENV)/bin/python -m pytest -n $(WORKERS) --dist worksteal --durations 10 $(TESTS)
 
 # For everyday use: the main path and the named races. It leaves out long seeded batches, browsers and most whole runs.
-QUICK = model wire tree frames views commands budget agent station gateway client front export races
+# It must take under five minutes with 12 workers, so keep its CPU time under about 2,200 s.
+QUICK = model wire tree frames views commands budget agent races test_imports.py test_marks.py
+QUICK += client/test_interface.py client/test_failover.py front/test_http.py front/test_websocket.py
+QUICK += gateway/test_health.py gateway/test_command_backlog.py
 test-quick:
 	$(MAKE) test TESTS="$(addprefix tests/,$(QUICK))"
 
