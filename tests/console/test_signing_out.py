@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import json
+
 import pytest
 from playwright.sync_api import expect
 
 from livesteer.cli.console import console_link
 from livesteer.front import tokens
-from tests.console.support import SALTMARSH, Console
+from tests.console.support import SALTMARSH, Console, send_again
 from tests.support import wait_until
 
 
@@ -136,3 +138,32 @@ def test_sign_out_asks_about_waiting_commands_withdraws_them_and_leaves_a_clean_
     first.send("#2 applied")
     with cluster.connect() as run:
         assert [it.command.args["inflow"] for it in run.history()] == [111, 444]
+
+
+def test_a_withdrawal_that_a_sign_out_cuts_short_is_finished_at_the_next_sign_in(start_cluster, page):
+    cluster, copies, is_losing = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH), [], True
+
+    def lose_commands(socket):
+        def relay(text):
+            if is_losing and (request := json.loads(text))["type"] == "Submit":
+                return copies.append(request)
+            server.send(text)
+
+        server = socket.connect_to_server()
+        socket.on_message(relay)
+
+    page.route_web_socket("**/api/ws", lose_commands)
+    page.on("dialog", lambda it: it.accept())
+    console = Console(page).open(cluster)
+    console.form("breach", "set", inflow=111)
+    console.send("Sending")
+    wait_until(lambda: page.title() and copies)
+    console.press("Sign out")
+    console.shows("#state", "signed out")
+    expect(page.locator("#unsent")).to_be_hidden()
+    page.wait_for_function("!sessionStorage.getItem('unsent')")  # The page has stopped asking.
+    is_losing = False
+    page.fill("#token", cluster.token)
+    console.press("Connect")
+    console.shows("#fate", "since you signed out. It will never apply")
+    assert "withdrawn" in send_again(page, cluster, cluster.token, copies[0])["message"]

@@ -143,6 +143,11 @@ export class Sender {
     }
   }
 
+  /** Signing out doesn't wait for the log to answer a withdrawal. Another user's sign-in reloads the page instead. */
+  #carryOnAtSignIn(unsent) {
+    this.link.addEventListener("up", () => this.#deliver(unsent, this.on.begun), { once: true });
+  }
+
   #isAnothers(unsent) {
     return Boolean(this.link.session) && !outbox.isSameSender(this.link.session, unsent);
   }
@@ -169,7 +174,9 @@ export class Sender {
         if (record) unsent.request = request;
         const mayHaveLeft = request.born !== undefined;
         if (request.void && !mayHaveLeft) throw unlogged();
-        if (this.#isAnothers(unsent) || (request.void && this.link.hasSignedOut)) {
+        const isCutShort = request.void && this.link.hasSignedOut;
+        if (isCutShort) this.#carryOnAtSignIn(unsent);
+        if (isCutShort || this.#isAnothers(unsent)) {
           const doubt = mayHaveLeft ? " It may have been logged: see the history." : "";
           throw new Error(`${name} is no longer being sent, as the run or the user has changed.${doubt}`);
         }
