@@ -4,10 +4,12 @@ import shutil
 
 import pytest
 
-from livesteer.log import export_run, log_path
+from livesteer.log import export, export_run, log_path, read_script
 from livesteer.log.opening import open_for_gateway
+from livesteer.log.script import WholeLog
 from livesteer.model.errors import UsageError
 from livesteer.wire import blobs
+from tests.log.helpers import command, fill
 from tests.support.log.exports import (
     BLOB,
     DATA,
@@ -53,3 +55,17 @@ async def test_an_export_of_an_old_log_does_not_replace_a_newer_export(run, tmp_
 async def test_a_copy_that_stays_beside_the_gateways_folders_needs_no_arrays_of_its_own(run, tmp_path):
     await export_run(tmp_path / "folder", copy := run[1].parent / "copy", arrays=False)
     assert copy.stat().st_size < len(DATA) and blobs.read_blob_beside(copy, BLOB) == DATA
+
+
+async def test_an_export_of_a_growing_log_ends_with_what_it_had_at_the_start(log, tmp_path, monkeypatch):
+    await fill(log, 5, [4, 9])
+    read, seqs = log.store.read, iter(range(1, 51))
+
+    async def read_as_it_grows(position, count_max=2):
+        if seq := next(seqs, 0):
+            await log.submit(command("late", seq))
+        return await read(position, count_max)
+
+    monkeypatch.setattr(log.store, "read", read_as_it_grows)
+    await export(log, tmp_path / "copy")
+    assert 5 <= WholeLog.read(tmp_path / "copy").state.head <= 7 and read_script(tmp_path / "copy").steps == [4, 9]

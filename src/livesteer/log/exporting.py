@@ -279,6 +279,7 @@ async def _copy_records(source: _Source, path: Path, run_id: str, arrays: _Array
         with suppress(Unavailable):  # It only saves time. Read first, it can't be ahead of the records.
             if snapshot := await source.store.load_snapshot():
                 await copy.save_snapshot(State.restore(snapshot).position, snapshot)
+        end = await source.store.last_position()
         async for position, found in chain.pages(source.store.read, run_id):
             await copy.extend(position, found, last)
             last, record = tag_of(found[-1]), decode_record(found[-1], position + len(found) - 1)
@@ -292,6 +293,9 @@ async def _copy_records(source: _Source, path: Path, run_id: str, arrays: _Array
                 if control := record.control:
                     arrays.skipped, has_gap = control.skipped, has_gap or any(control.gap)
                     branch, branched_at = control.branch, branched_at if control.branch == branch else position + offset
+            # A log that grows is not chased. Any other is read until it ends, so a damaged `end` can't cut the copy.
+            if position + len(found) > end and await source.store.last_position() > end:
+                break
     finally:
         await copy.close()
     if Path(f"{path}-wal").exists():

@@ -43,6 +43,9 @@ class MemoryStore(Store):
         await asyncio.sleep(self._delay())
         return await self._answer(position, count_max)
 
+    async def last_position(self) -> int:
+        return len(self.disk.records)
+
     async def _answer(self, position: int, count_max: int) -> list[bytes]:
         found = page(self.disk.records[position - 1 : position - 1 + count_max])
         await asyncio.sleep(self._delay())

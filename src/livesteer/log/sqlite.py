@@ -108,6 +108,9 @@ class SqliteStore(Store):
     async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
         return await self._look(lambda database: _read(database, position, count_max))
 
+    async def last_position(self) -> int:
+        return (await self._look(last_record_in))[0]
+
     async def crc(self, last: int) -> int:
         return await self._look(partial(_crc, last=last))
 

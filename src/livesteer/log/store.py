@@ -42,6 +42,10 @@ class Store(ABC):
     async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
         """Consecutive records from `position` on: at least one, if there are any."""
 
+    @abstractmethod
+    async def last_position(self) -> int:
+        """Of the newest record, or 0."""
+
     async def glance(self, position: int) -> list[bytes]:
         """Like `read`, for a record that is known to be there. It need not wait for the newest."""
         return await self.read(position)
@@ -112,6 +116,9 @@ class RefusedStore(Store):
         raise Damaged(self.why)
 
     async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
+        raise Damaged(self.why)
+
+    async def last_position(self) -> int:
         raise Damaged(self.why)
 
     async def load_snapshot(self) -> bytes | None:
