@@ -158,7 +158,7 @@ def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[st
     except OSError as error:
         # Only a local run's gateways must read this folder. One that `init` has moved is local no longer.
         if (folder / HOSTS).exists() or not (folder / "runs" / cluster.run_id / SAVED).exists():
-            return f"gateway{index} at {address} ({error or 'no answer'})"
+            return f"gateway{index} at {address} ({str(error) or 'no answer'})"
     return None
 
 
