@@ -14,7 +14,8 @@ from faults import checks
 from faults.abacus import shapes
 from faults.abacus.model import Loads, Model, flaw
 from faults.checks import Verdict, describe, name_of
-from faults.record import Read, Sent, Trial
+from faults.record import Attempt, Read, Sent, Trial
+from livesteer.log import read_script
 
 Boundary = tuple[int, int]  # a step, and the last command applied by then
 
@@ -24,6 +25,12 @@ def _traces(folder: Path, attempt: int) -> list[list[Boundary]]:
     texts = [path.read_text() for path in folder.glob(f"trace-{attempt}-*")]
     traces = [[tuple(map(int, line.split())) for line in text.split("\n")[:-1]] for text in texts]
     return sorted(traces, key=len, reverse=True)
+
+
+def _over_budget(attempt: Attempt) -> list[int]:
+    """The entries that this attempt's log gives as rejected, with the budget as the reason."""
+    rejected = [it for it in read_script(attempt.log).outcomes.values() if it.status == "rejected"]
+    return [it.index for it in rejected if "would cost more than the budget" in it.error]
 
 
 def _is_as_sent(command: dict[str, Any], name: str, method: str, args: dict[str, Any]) -> bool:
@@ -129,7 +136,7 @@ def check(trial: Trial, folder: Path) -> Verdict:
         if trial.names_last and attempt.checksum and trace[-1] != trace[-2]:
             verdict.violations.append(f"close() applied commands in attempt {number}, after the last `apply`")
         boundaries = [it for it in boundaries if not trace or it[0] < trace[0][0]] + trace
-        models.append(model := Model(trial.commands, attempt.skipped))
+        models.append(model := Model(trial.commands, attempt.skipped, _over_budget(attempt)))
         states = {boundary: model.reach(*boundary) for boundary in boundaries}
         for read in (read for read in trial.reads if read.step >= 0 and read.attempt == number):
             verdict.violations += _reply(read, states, attempt.ranks)

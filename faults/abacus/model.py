@@ -17,13 +17,18 @@ Fate = tuple[str, int | None]  # a status and its step
 
 
 class Model:
-    """Commands are dicts with a `key`, a `name`, `args` and `parts`, as the history gives them."""
+    """Commands are dicts with a `key`, a `name`, `args` and `parts`, as the history gives them.
 
-    def __init__(self, commands: list[dict[str, Any]], skipped: Iterable[int]) -> None:
+    The budget judges a schedule by measured times, which no model can know. So `over_budget` names the entries that
+    the run says it rejected for that. The model agrees only for a schedule that meets other waiting actions, since
+    one action alone always fits.
+    """
+
+    def __init__(self, commands: list[dict[str, Any]], skipped: Iterable[int], over_budget: Iterable[int]) -> None:
         self.loads: Loads = {name: np.zeros(len(shapes.cells(name, 0).x)) for name in NAMES} | {"dial": np.zeros(1)}
         self.entries: dict[int, Fate] = {}
         self.actions: dict[int, Fate] = {}
-        self._commands, self._skipped = commands, set(skipped)
+        self._commands, self._skipped, self._over_budget = commands, set(skipped), set(over_budget)
         self._waiting: dict[int, dict[str, Any]] = {}
         self._step = self._step_before = 0
 
@@ -51,7 +56,7 @@ class Model:
             return "applied"
         if command["name"] != "schedule":
             return self._run(command)
-        if _is_due(command, self._step_before):
+        if _is_due(command, self._step_before) or (index in self._over_budget and self._waiting):
             return "rejected"
         (action,) = command["parts"]
         if not all(map(self._exists, action["parts"] or [action])):
