@@ -7,9 +7,11 @@ import multiprocessing
 import os
 import secrets
 import shutil
+import signal
 import tempfile
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 from statistics import median
@@ -21,7 +23,7 @@ from faults.campaign import CROWDS, SETTINGS, TRIALS, Result, run_trial
 from faults.clients import Crowd
 from faults.recovery import Cost
 from faults.stage import Setting
-from livesteer.launch.system import ONE_THREAD
+from livesteer.launch.system import ONE_THREAD, die_with
 
 VIOLATIONS_SHOWN = 6
 LANES, MEMORIES = ("chosen", "boundary", "both"), ("lent", "in-place", "own")
@@ -57,6 +59,20 @@ def _report(results: list[Result]) -> None:
         print(f"{what:56}{count:9}")
     broken = sum(len(result.violations) for result in results)
     print(f"\n{counts['faults']} faults in {len(results)} trials: {broken} violations.")
+
+
+def _stand_apart(campaign: int) -> None:
+    """Linux shares busy cores out by session. Each role has its own, so all trials' proxies would starve in one."""
+    os.setsid()
+    die_with(campaign)
+
+
+def _interrupt_trials(*_: object) -> None:
+    """The terminal's Ctrl-C doesn't reach other sessions."""
+    for trial in multiprocessing.active_children():
+        with suppress(ProcessLookupError):
+            os.killpg(trial.pid, signal.SIGINT)
+    raise KeyboardInterrupt
 
 
 @click.command(epilog=f"Trials: {', '.join(TRIALS)}. With none named, a campaign of over 1,000 faults runs.")
@@ -119,7 +135,7 @@ def main(
         setting, place = Setting(crowd, gateways, **ways | options | SETTINGS.get(name, {})), free.get()
         own = [cores[-1 - (place + turn * clusters) % len(cores)] for turn in range(setting.ranks_per_node)]
         setting = dataclasses.replace(setting, cores=own)
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _stand_apart, (os.getpid(),)) as process:
             result = process.submit(run_trial, name, scenario, setting, folder / f"{name}-{seed}").result()
         free.put(place)
         counts = (
@@ -130,6 +146,7 @@ def main(
         print(f"{words}: {counts}", *result.violations[:VIOLATIONS_SHOWN], sep="\n    ", flush=True)
         return result
 
+    signal.signal(signal.SIGINT, _interrupt_trials)
     with ThreadPoolExecutor(clusters) as threads:
         results = list(threads.map(play, plan, range(first, first + len(plan))))
     (folder / "results.json").write_bytes(msgspec.json.encode(results))

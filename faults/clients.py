@@ -33,6 +33,7 @@ from bench.load import ask, send
 from bench.workload import Action, Grid, Load, Question, Schedule
 from faults import gathers
 from faults.record import Read, Sent
+from livesteer.launch.system import die_with
 
 ROUND_S = 2.0  # of schedule made at a time
 QUERY_S = 4.0
@@ -338,7 +339,8 @@ async def _serve(making: Awaitable[list[Any]], out: Path) -> None:
 
 
 def main(make: Callable[[Path, Crowd, int], Awaitable[list[Any]]]) -> None:
-    connection, crowd, part, out = sys.argv[1:]
+    connection, crowd, part, out, parent = sys.argv[1:]
+    die_with(int(parent))
     uvloop.run(_serve(make(Path(connection), msgspec.json.decode(crowd, type=Crowd), int(part)), Path(out)))
 
 

@@ -235,7 +235,7 @@ class Stage:
         with ExitStack() as stack:
             for part in range(crowd.processes):
                 out = self.folder / f"clients{part}.msgpack"
-                words = [self.cluster.connection, msgspec.json.encode(crowd).decode(), str(part), out]
+                words = [self.cluster.connection, msgspec.json.encode(crowd).decode(), str(part), out, str(os.getpid())]
                 argv = [sys.executable, "-m", self.CLIENTS, *words]
                 worker = subprocess.Popen(argv, cwd=ROOT, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
                 workers[out] = stack.enter_context(worker)
