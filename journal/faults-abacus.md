@@ -16,6 +16,9 @@ Arrays hold NaN whenever nobody may read them. The HTTP and WebSocket clients we
 Two things had to be set for it. Four MPI ranks share a core, so MPICH is told to sleep while it waits. And at the default budget the run could pay for only
 a fraction of its 40 commands a second, so four trials in five lift the budget.
 
+At the default budget the ranks may [reject a schedule](../docs/concepts/budget.md#schedules) by measured times, which the model can't work out. It takes those rejections from each attempt's log, accepts one only while another action waits,
+and then requires that the action never runs. One trial on busy cores had 17 of them. They accounted for 51 of its 72 violations, and the rest were timeouts. A rejection that a killed attempt never saved can still give a false violation.
+
 ## Can it fail?
 
 Seven bugs were planted in copies of the product, one at a time.
