@@ -14,6 +14,7 @@ import pytest
 import livesteer
 from livesteer.front import tokens
 from livesteer.launch import LaunchError, LocalCluster
+from livesteer.launch.supervisor_process import tail
 from livesteer.model.cluster import load_cluster
 from livesteer.wire import secure
 from tests.support import wait_until
@@ -279,3 +280,8 @@ def test_one_from_the_beginning_is_refused_with_another_seed_until_its_note_is_r
     note.unlink()
     with what_if.start(solver, timeout=TIMEOUT_S) as other:
         assert other.status().step == 5
+
+
+def test_a_refusal_is_quoted_though_another_ranks_traceback_is_cut_short_after_it(tmp_path):
+    (log := tmp_path / "log").write_text("livesteer.model.errors.UsageError: it differs\n" + "  File\n" * 40)
+    assert "it differs" in tail(log)

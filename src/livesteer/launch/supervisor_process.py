@@ -108,11 +108,13 @@ class Supervision:
 
 
 def tail(path: Path, lines: int = 25) -> str:
-    """The end of a process's output, for an error message."""
+    """The end of a process's output, for an error message. Another rank's traceback may have cut in after an error."""
     try:
         with path.open("rb") as file:
             file.seek(max(0, path.stat().st_size - 16_384))
             text = file.read().decode(errors="replace")
     except FileNotFoundError:
         text = ""
-    return "\n".join([f"The end of {path}:", *text.splitlines()[-lines:]])
+    found = text.splitlines()
+    errors = [it for it in found if it.startswith("livesteer.model.errors.") and it not in found[-lines:]]
+    return "\n".join([f"The end of {path}:", *[f"{it}\n..." for it in errors[-1:]], *found[-lines:]])
