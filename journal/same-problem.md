@@ -7,7 +7,7 @@ With another seed or other initial values it ran, and its answers were taken for
 
 ## What was decided
 
-At the first boundary of a run that starts from the beginning, before any command, the ranks make a sketch of each stored field and numeric parameter. Rank 0 adds those to its note of the geometry, which backups already carry to branches.
+At the first boundary of a run that starts from the beginning, before any command, the ranks make a sketch of each stored field, and of each numeric parameter's default. Rank 0 adds those to its note of the geometry, which backups already carry to branches.
 So the log's format is unchanged, and a note with no sketches is compared by its geometry alone.
 
 A sketch is the sum of the values, each turned in the complex plane by an angle that depends only on its place. Two sketches differ if they are further apart than a millionth of the field's norm.
@@ -24,7 +24,7 @@ These were compared on paper. Only the sketch was built.
 
 ## What it costs
 
-It is paid once, at the first step. One field took 5 ms of CPU time for 512 patches of 16 by 16 cells, 160 ms for 50,000 of 8 by 8, and 290 ms for one of 4,096 by 4,096. Each is one run on a busy machine.
+It is paid once, at the first step. One field took 5 ms of CPU time for 512 patches of 16 by 16 cells, 160 ms for 50,000 of 8 by 8, and 290 ms for one of 4,096 by 4,096. Each is one run on a busy machine. A point's value takes about 130 ns.
 
 ## What would have refused ordinary use
 
@@ -33,7 +33,11 @@ It is paid once, at the first step. One field took 5 ms of CPU time for 512 patc
 - A fill value such as 1e36 would hide all others, so values from 1e19 count as 0.
 - A field of timings differs in any two runs, and nothing shows that it is one. The message names the field, and the file to remove.
 
-## A wrong guess
+## Wrong guesses
+
+Parameters were first compared by their values. That refused the same solver if it reported a wall time or its number of ranks in one, and no declaration marks such a parameter. So only defaults are compared, and only on the same number of ranks.
+
+The note first travelled with a backup's records, and so only if the parent had a monitor, as every test's parent did. It now travels with the backup's settings.
 
 Fields on a device were first fetched for their sketch. A test showed that this breaks the promise that nothing leaves a device until a client asks, so they are left out.
 

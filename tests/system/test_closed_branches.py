@@ -119,3 +119,11 @@ def test_a_second_start_of_one_that_was_advanced_is_refused(parent, tmp_path, mo
     if searched > 1:
         with livesteer.open(tmp_path / "branch") as ended:
             assert (ended.series("top").steps[-1], ended.series("top").values[-1]) == (end + 3, 1e6)
+
+
+def test_one_of_a_parent_with_no_monitor_is_compared_with_it_too(parent, tmp_path):
+    _, run, _ = parent
+    (other := tmp_path / "other.py").write_text(SOLVER.replace("v[:] = step", "v[:] = -step"))
+    what_if = run.branch(tmp_path / "branch", until_step=2)
+    with pytest.raises(LaunchError, match="differs from the parent"), what_if.start([sys.executable, other, "apply"]):
+        pass

@@ -9,10 +9,10 @@ from pathlib import Path
 from typing import Any
 
 from livesteer.log.sqlite_files import reading
-from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.cluster import Cluster, load_cluster, problem_file
 from livesteer.model.errors import UsageError
 
-_GATEWAY, _FOLDER, _RUN, _OPEN = "live gateway", "folder", "run", "open"
+_GATEWAY, _FOLDER, _RUN, _OPEN, _PROBLEM = "live gateway", "folder", "run", "open", "problem"
 _KINDS = {"budget": float, "budget_id": str, "store_bytes": int, "allow_pause": bool}
 
 
@@ -20,6 +20,8 @@ def pack_settings(path: Path, folder: Path, cluster: Cluster, is_live: bool, has
     """A gateway that was silent leaves the run neither live nor ended."""
     rows = [(it, getattr(cluster, it)) for it in _KINDS] + [(_GATEWAY, it.tree) for it in cluster.gateways if is_live]
     rows += [(_FOLDER, os.fsencode(folder.absolute())), (_RUN, cluster.run_id), (_OPEN, not has_ended)]
+    with suppress(OSError):
+        rows.append((_PROBLEM, problem_file(folder, cluster.run_id).read_bytes()))
     with closing(sqlite3.connect(f"{path.as_uri()}?vfs=unix-none", uri=True)) as database, database:
         database.execute("CREATE TABLE settings (name TEXT, value)")
         database.executemany("INSERT INTO settings VALUES (?, ?)", rows)
@@ -39,6 +41,12 @@ def live_gateways_in(path: Path) -> list[str]:
 def was_open(path: Path) -> bool:
     """Whether any gateway was running or silent as the backup was taken."""
     return any(_values(path, _OPEN))
+
+
+def unpack_problem(path: Path, folder: Path, run_id: str) -> None:
+    """The note with which a branch that starts from the beginning is compared."""
+    for note in _values(path, _PROBLEM):
+        problem_file(folder, run_id).write_bytes(note)
 
 
 def source_of(path: Path) -> tuple[Path, Cluster] | None:

@@ -1,7 +1,6 @@
 """Adds the recorded past to a backup of the log. A restored run's gateways copy it from there.
 
-It also takes the files in which checkpoints keep their tracks, and the note of the run's problem. A restore puts those
-back.
+It also takes the files in which checkpoints keep their tracks. A restore puts those back.
 
 All that the backup which it replaces has recorded is carried over, even if the run has since lost or dropped it.
 """
@@ -21,8 +20,9 @@ from livesteer.log.disk import sync_folder, sync_tree
 from livesteer.log.home import holds_end
 from livesteer.log.marks import only_copied
 from livesteer.log.restoring import seed_path
+from livesteer.log.settings import unpack_problem
 from livesteer.log.sqlite_files import reading
-from livesteer.model.cluster import Cluster, problem_file
+from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Unavailable, UsageError
 from livesteer.past.owed import Reach
 from livesteer.past.peers import Peer
@@ -47,7 +47,6 @@ async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: l
     held, copied = [], only_copied(homes[-1].parent.parent, cluster)
     with closing(sqlite3.connect(f"{backup.as_uri()}?vfs=unix-none", uri=True)) as database:
         _pack_shares(database, [home / shares.FOLDER for home in homes], earlier)
-        _pack_problem(database, problem_file(homes[-1].parent.parent, cluster.run_id))
         store = Store(database)
         if earlier and not _Taker(store).from_files(earlier):
             raise UsageError(f"{earlier[0]} is damaged, and may hold more than the run; keep it, and name a new file")
@@ -175,13 +174,6 @@ def _pack_shares(database: sqlite3.Connection, homes: list[Path], earlier: list[
         )
 
 
-def _pack_problem(database: sqlite3.Connection, path: Path) -> None:
-    with suppress(OSError), database:
-        data = path.read_bytes()
-        database.execute("CREATE TABLE IF NOT EXISTS problem (data BLOB)")
-        database.execute("REPLACE INTO problem (rowid, data) VALUES (1, ?)", (data,))
-
-
 def _shares_in(backup: Path) -> Iterator[tuple[str, bytes]]:
     """The newest first."""
     with reading(backup) as database:
@@ -193,10 +185,7 @@ def _shares_in(backup: Path) -> Iterator[tuple[str, bytes]]:
 
 def unpack_shares(backup: Path, folder: Path, run_id: str) -> None:
     """It unpacks the note of the run's problem too."""
-    with reading(backup) as database:
-        if database.execute("SELECT 1 FROM sqlite_master WHERE name = 'problem'").fetchone():
-            for (problem,) in database.execute("SELECT data FROM problem"):
-                problem_file(folder, run_id).write_bytes(problem)
+    unpack_problem(backup, folder, run_id)
     home = shares.home_in(folder, run_id)
     for name, data in _shares_in(backup):
         if not shares.read(home / name):

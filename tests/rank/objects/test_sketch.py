@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -44,7 +45,9 @@ def declare(steering, rank, ranks, state, width, ghosts, is_listed):
     corners = [(x, y) for x in range(COUNT + 1) for y in (0, 1)]
     cells.set_topology(corners, [(2 * it, 2 * it + 2, 2 * it + 1) for it in range(COUNT)], ghost=~own)
     cells["depth"] = state["depth"].copy
-    knobs = steering.parameters("knobs", gain=livesteer.Param(float(state["gain"][0])), out=livesteer.Param(f"{ranks}"))
+    defaults = {"gain": float(state["gain"][0]), "out": f"{id(state)}", "ranks": ranks, "wall_s": 0.0}
+    knobs = steering.parameters("knobs", **{name: livesteer.Param(it) for name, it in defaults.items()})
+    knobs["wall_s"] = time.perf_counter() % 1
     return [mesh, points, cells, knobs]
 
 
@@ -72,7 +75,7 @@ def test_the_same_state_is_not_told_apart_by_its_division_or_its_rounding(monkey
         "water": ["flux", "level", "owner", "rest"],
         "floats": ["", "velocity"],
         "river": ["depth"],
-        "knobs": ["gain"],
+        "knobs": ["gain", "ranks", "wall_s"],
     }
 
 
@@ -85,7 +88,6 @@ def test_the_same_state_is_not_told_apart_by_its_division_or_its_rounding(monkey
         ("places", ["floats['velocity']", "the positions of floats"]),
         ("velocity", ["floats['velocity']"]),
         ("depth", ["river['depth']"]),
-        ("gain", ["knobs['gain']"]),
     ],
 )
 def test_a_small_change_in_one_value_is_named(name, told):
@@ -96,3 +98,7 @@ def test_a_small_change_in_one_value_is_named(name, told):
 @pytest.mark.parametrize("move", [np.transpose, np.flipud, lambda it: np.roll(it, 1, 1)])
 def test_the_same_values_in_other_places_are_told_apart(move):
     assert sketch.differing(sketched(STATE), sketched(STATE | {"level": move(STATE["level"])})) == ["water['level']"]
+
+
+def test_a_parameter_counts_by_its_default_and_not_by_what_the_solver_reports_in_it():
+    assert sketch.differing(sketched(STATE), sketched(STATE | {"gain": STATE["gain"] + 1e-3})) == ["knobs['gain']"]

@@ -35,7 +35,7 @@ class Sketch(NamedTuple):
     real: float
     imaginary: float
     norm: float
-    owners: int  # If each rank has a single value of its own, as in a map of the ranks, this counts them. Otherwise 0.
+    owners: int  # The number of ranks if the values may depend on it, as when each rank has one of its own. Or else 0.
 
 
 Sketches = dict[str, dict[str, Sketch]]  # by object, and then by field or parameter
@@ -58,6 +58,7 @@ def of_all_ranks(comm: Communicator, objects: Collection[Steerable]) -> Sketches
             shares = shares[np.isfinite(shares[:, 0])]
             (real, imaginary, squares), constants = shares[:, :3].sum(0).tolist(), shares[:, 3]
             owners = len(shares) * (len(set(constants[np.isfinite(constants)])) == len(shares))
+            owners = comm.size if isinstance(owner, Parameters) else owners  # A default may depend on their number.
             sketches.setdefault(name, {})[field] = Sketch(real, imaginary, math.sqrt(squares), owners)
     return sketches
 
@@ -77,9 +78,12 @@ def differing(first: Sketches, second: Sketches) -> list[str]:
 
 
 def _names(owner: Steerable) -> list[str]:
-    """Texts, such as a place for output, are left out. The empty name stands for the positions of points."""
+    """The empty name stands for the positions of points.
+
+    Only a parameter's default counts, since the solver may keep a timing in it. Texts, such as paths, are left out.
+    """
     if isinstance(owner, Parameters):
-        return [name for name, it in owner.values.items() if isinstance(it, Real | np.ndarray)]
+        return [name for name, it in owner.spec.params.items() if isinstance(it.default, Real | np.ndarray)]
     return [*owner.stored, *[""] * isinstance(owner, Points)] if isinstance(owner, Fielded) else []
 
 
@@ -89,7 +93,7 @@ def _is_empty(owner: Steerable) -> bool:
 
 def _blocks(owner: Any, field: str) -> _Blocks:
     if isinstance(owner, Parameters):
-        values = np.ravel(owner.values[field])
+        values = np.ravel(owner.spec.params[field].default)
         for first in range(0, len(values), _BLOCK_VALUES):
             block = values[None, first : first + _BLOCK_VALUES]
             yield block, [_angles(first + np.arange(block.size)[None], 0)]
