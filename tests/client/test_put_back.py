@@ -119,3 +119,10 @@ def test_a_coarse_cell_on_the_regions_edge_gets_all_the_fine_ones_that_it_has_re
     args = sent(spec, "f", gathered(*fine, region=[1.4, 1.4, 2.6, 2.6], **geometry))
     assert write(spec, parts, "scatter", **args)[1] is None
     np.testing.assert_array_equal(cells, np.pad(np.full((2, 2), 7), 1))
+
+
+def test_a_misnamed_argument_is_named_as_such():
+    target = Declared()
+    target.spec = declared(one_patch(np.zeros((2, 4)), (0, 0, 4, 2))[0])
+    with pytest.raises(BadRequest, match="there is no parameter 'value'; the parameters are field, values"):
+        arguments.for_command(target, "scatter", ("f",), {"value": west()})

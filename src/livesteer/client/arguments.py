@@ -20,7 +20,7 @@ from livesteer.model import features
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import BadRequest
-from livesteer.model.params import unrounded
+from livesteer.model.params import check_names, unrounded
 from livesteer.model.region import Region, load_geojson
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.wire import blobs, codec
@@ -76,6 +76,7 @@ def _for_builtin(spec: ObjectSpec, name: str, params: Mapping[str, Param], args:
         if args.keys() == {"field", "value"} and "field" not in params and str(args["field"]) in params:
             args = {str(args["field"]): args["value"]}
         return _sendable(spec, params, args)
+    check_names(params, args)
     value = args.get("value")
     is_number = isinstance(value, Number | str | None) or getattr(value, "ndim", None) == 0
     if name == "write" and not is_number and args.get("values") is None:  # An array travels as a scatter's does.
