@@ -115,5 +115,28 @@ The log's state keeps each such entry's boxes (`Deferred` in `log/acting.py`), f
 
 A bare index has no step. To take the step of its entry would be safe, but once another user's schedule had acted, no fresh look could clear the conflict until somebody logged a command. So it takes the newest step that its sender has `seen`, and with none, only entries count.
 
-The referee scans those entries for each command. With 0, 40 and 1,000 schedules of another user waiting on the same field, it took 4, 11 and 69 µs of CPU time for a plain write, and 5, 29 and 446 µs for one with a basis
+### What is not known
+
+A new tester found two silent overwrites in the first version of this rule, and both read an unknown as safe. A basis with a step and no model time, as the shell and HTTP give it, was taken to be of the present time, so a forcing that had run out since was overlooked.
+And a cancel with no outcome was taken to apply, though the action can run first. In the simulator the 24th round then lost the schedule's value. The rule now is that **what is not known counts as "may have written", and a newer reply must settle it.**
+
+| For a basis with no model time | Why not, or what it gave |
+|---|---|
+| Take it as older than everything | One forcing that had ever run out would refuse every such write to its parameter, however often its user looked. Not built |
+| Make the shell and HTTP give the time | Users would copy a float by hand, and a bare index would still have none. Not built |
+| The gateway lists the times of the steps that it has heard, and gives the latest that is not after the basis | That is never too late. At most 4,096 are kept, and the step that is used is early by at most a 16th of the basis's age, beyond the gaps between reports. **Chosen** |
+
+| For a write behind a cancel that has no outcome | Why not, or what it gave |
+|---|---|
+| Name the schedule in `precedes` | The ranks know only that it no longer waits, so a cancel that worked would reject the write too. They would have to keep and checkpoint which ones were cancelled. Not built |
+| A conflict that names the cancel last, unless the basis shows that cancel | The next query waits for the cancel, so one look settles it. It also refuses writes behind a cancel that will work, until that has an outcome. **Chosen** |
+
+The first try named the cancel only while the action's own outcome was unknown too. The next look then came from a kept step three steps before the action, and conflicted again. With no cancel that can still happen, since a query waits for entries and not for actions.
+To raise the step in the client's `seen` would cure it, but a bare index would then pass on a retry with no look at all.
+
+A `set`, a `follow` or a `forget` with no outcome is still taken to apply. Otherwise a user who ends a forcing with `override` would be refused for the very next `set`.
+
+### The cost
+
+The referee scans the deferred entries for each command. With 0, 40 and 1,000 schedules of another user waiting on the same field, it took 4, 11 and 69 µs of CPU time for a plain write, and 5, 29 and 446 µs for one with a basis
 (the best of seven times 200 calls, on a busy machine). Generators in the test of two boxes had made the last figure 2,392. So with hundreds of waiting schedules, `based_on` slows an ack by more than the tenth that was aimed at.

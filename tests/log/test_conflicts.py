@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from livesteer.log import CommandLog, Refused, Submission, archive, command_log, footprints, index, state
-from livesteer.log.conflicts import Guard
+from livesteer.log.conflicts import Basis, Guard
 from livesteer.log.footprints import Search
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.model.entries import Command, Outcome
@@ -296,6 +296,20 @@ async def test_an_old_basis_holds_up_only_its_own_clients_commands():
     assert not old.done() and not next_one.done()
     gate.set()
     assert [await old, await next_one] == [302, 303]
+    await log.close()
+
+
+async def test_a_basis_with_no_time_is_older_than_a_schedule_that_is_due_and_has_no_outcome_yet():
+    log = await CommandLog.open(MemoryStore(MemoryDisk()), "run")
+    write = Command("soil#0", "set", {"rate": 1.0}, "ann", builtin=True)
+    await log.submit(submission(Made(Command("", "schedule", {"at_time": 5.0}, "bob", parts=(write,)), []), "bob", 1))
+
+    def send(seq: int, basis: Basis):
+        return log.submit(submission(Made(write, []), "ann", seq, Guard(1, time=6.0, step=60, basis=basis)))
+
+    with pytest.raises(Refused) as refusal:
+        await send(1, Basis(1, 40))
+    assert refusal.value.entries == (1,) and await send(2, Basis(1, 55, 5.5)) == 2
     await log.close()
 
 

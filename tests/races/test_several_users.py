@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from contextlib import suppress
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -16,7 +17,7 @@ from livesteer.model.monitors import Monitor, Monitors
 from tests.races.support import restart_ranks
 from tests.simulator.toy import PATCHES
 from tests.support.races.resumes import resume_to
-from tests.support.races.schedules import Timed, done, run_to
+from tests.support.races.schedules import Timed, actions, done, run_to
 
 PROBE = ("row", "probe", {"field": "level", "at": (0.5, 0.5)})
 FOREVER = [0, 1e6], [5, 6]
@@ -227,6 +228,62 @@ def test_a_forcing_that_has_ended_since_the_basis_is_not_overwritten(boot, is_ca
     for send in (opening(2, based_on=seen), lambda run: run["gate"].widen(1, based_on=seen)):
         assert conflict(ann, send) == [1]
     assert done(ann, opening(2, based_on=values(ann))).status == "applied"
+
+
+def timeless(reply):
+    """A basis as the shell and HTTP give it."""
+    return SimpleNamespace(run_id=reply.run_id, attempt=0, index=reply.index, step=reply.step)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_basis_with_no_model_time_does_not_overwrite_a_forcing_that_has_run_out_since(boot, restarts):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(bob, lambda run: run.follow("gate", "opening", [0, world.job.step / 10 + 3], [1, 9]))
+    seen = values(ann)
+    run_to(world, world.job.step + 35)
+    if restarts:  # It then knows the time of no earlier step.
+        world.kill("gateway0")
+        world.start("gateway0")
+        world.run(1)
+    assert conflict(ann, opening(2, based_on=timeless(seen))) == [1]
+    shown = values(ann)
+    assert shown.value["opening"] == 9 != seen.value["opening"]
+    run_to(world, world.job.step + 100)
+    assert done(ann, opening(2, based_on=timeless(shown))).status == "applied"
+
+
+@pytest.mark.parametrize("holds", [False, True])
+@pytest.mark.parametrize("unknown", ["the time of the basis", "the outcome of a cancel"])
+def test_a_write_never_lands_on_a_schedule_while_something_is_unknown(boot, unknown, holds):
+    world = boot(gateways=3, toy=Timed, step_s=0.01)
+    ann, bob, fates = person(world, "ann", (0,)), person(world, "bob", (1,)), set()
+    cancels = "cancel" in unknown
+
+    def write(seen):
+        return lambda run: run["gate"].set(
+            opening=seen.value["opening"] + 1, based_on=seen if cancels else timeless(seen)
+        )
+
+    for turn in range(1, 41):
+        moment, due = ahead(world, 60, "at_time"), world.job.step + 60
+        index = done(bob, schedule_opening(100 * turn, moment, based_on=values(bob) if holds else None)).index
+        world.until(lambda: world.job.step >= due - 20, "it is not nearly due")  # noqa: B023
+        seen = values(ann)
+        world.run(turn * 0.008)
+        if cancels:
+            bob.call(lambda run: run.cancel(index))  # noqa: B023
+        try:
+            fate = done(ann, write(seen)).status
+        except Conflict as error:
+            fate = "held" if "override" in str(error) else "conflict"
+            if cancels:
+                assert done(ann, write(values(ann))).status == "applied"  # One more look is enough.
+        run_to(world, due)
+        has_acted = actions(bob)[-1][1] == "applied"
+        assert not (has_acted and fate == "applied" and values(bob).value["opening"] != 100 * turn)
+        fates.add((fate, has_acted))
+    assert ("conflict", True) in fates and len(fates) > 1
 
 
 def later(kind, due=False, **options):

@@ -166,7 +166,8 @@ class Commands:
         """A bare index names no step, but its sender has seen none after `seen`, if it gives that."""
         index, run_state = request.based_on, self._run_state
         step = request.seen.step if request.based_on_step is None else request.based_on_step
-        basis = None if index is None or step < 0 else Basis(index, step, request.based_on_time)
+        time = run_state.times.reached_by(step) if request.based_on_time is None else request.based_on_time
+        basis = None if index is None or step < 0 else Basis(index, step, time)
         return Guard(index, request.overlooks_own, request.override, run_state.time, (), run_state.step, basis)
 
     def _check_basis(self, request: api.Submit) -> None:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from livesteer.budget.allowance import Allowance
+from livesteer.gateway.step_times import StepTimes
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import FORMER_MAX, query_key
 from livesteer.model.cluster import Cluster
@@ -85,6 +86,7 @@ class RunState:
         self.safe: tree.Mark | None = None  # This is the newest of those that no rank will drop if the run hangs.
         self.step = -1
         self.time = 0.0
+        self.times = StepTimes()
         self.applied = 0
         self.step_time = 0.0  # A step has lately taken so much model time.
         self.allowance = Allowance()
@@ -466,6 +468,7 @@ class RunState:
             self.step_time = (time - self.time) / (step - self.step) if self.step >= 0 else 0.0
             self.step = step
             self.time = time
+            self.times.add(step, time)
             self.stepped_at = now
         self.watch(now)
 

@@ -138,13 +138,18 @@ class Acting(Struct):
         return writes[-1] if is_forced and not self._is_cancelled(writes[-1], amend, last) else None
 
     def will_act(self, deferred: Deferred, amend: Amend) -> bool:
-        """Whether it is a schedule that waits, or an alarm that is armed."""
+        """Whether it is a schedule or an alarm that can still act after the last entry has applied."""
         if deferred.kind != ALARM:
             move = self.cancellable(deferred.index)
-            return move is not None and _is_waiting(move, amend) and not self._is_cancelled(move, amend)
+            return move is not None and is_waiting(move, amend) and not self._is_cancelled(move, amend)
         alarm, *ends = self.moves[ALARM, str(deferred.index)]
         has_ended = [_applies(amend(it)) if it.kind == FORGET else _is_kept(amend(it)) for it in ends]
         return _applies(amend(alarm)) and not any(has_ended)
+
+    def open_cancels(self, index: int, amend: Amend, after: int) -> list[int]:
+        """Its cancels that are logged after `after` and have no outcome yet. It may act before they apply."""
+        cancels = self.moves.get((CANCEL, str(index)), ())[1:]
+        return [it.index for it in cancels if it.index > after and amend(it) is None]
 
     def cancellable(self, index: int) -> Move | None:
         """The schedule or `follow` that has this index, unless it ended long ago."""
@@ -156,7 +161,7 @@ class Acting(Struct):
         for subject, moves in self.moves.items():
             if subject[0] != CANCEL:
                 found.append(self.forcing(subject, time, amend))
-            elif _is_waiting(moves[0], amend) and not any([amend(it) is None for it in moves[1:]]):
+            elif is_waiting(moves[0], amend) and not any([amend(it) is None for it in moves[1:]]):
                 found.append(moves[0])
         return list(filter(None, found))
 
@@ -192,7 +197,7 @@ class Acting(Struct):
     def _drop_old_writes(self, parameter: Subject, amend: Amend) -> None:
         moves = self.moves[parameter]
         newest = {it.index for it in [it for it in _in_order(moves, amend) if it.outcome][-_WRITES_KEPT // 2 :]}
-        kept = newest | {it.index for it in moves if not it.outcome or _is_waiting(it, amend)}
+        kept = newest | {it.index for it in moves if not it.outcome or is_waiting(it, amend)}
         self.moves[parameter] = tuple([it for it in moves if it.index in kept])
         for move in moves:
             if move.kind == FOLLOW and move.index not in kept:
@@ -200,7 +205,7 @@ class Acting(Struct):
 
     def _drop_old_schedules(self, amend: Amend) -> None:
         for index in list(self.awaited)[:BACKLOG_MAX]:
-            if (move := self.cancellable(index)) and move.kind == SCHEDULE and not _is_waiting(move, amend):
+            if (move := self.cancellable(index)) and move.kind == SCHEDULE and not is_waiting(move, amend):
                 del self.moves[CANCEL, str(index)], self.awaited[index]
 
     def _drop_old_deferred(self, amend: Amend, of_alarms: bool) -> None:
@@ -226,7 +231,7 @@ def _is_kept(outcome: Outcome | None) -> bool:
     return outcome is None or outcome.status != "skipped"
 
 
-def _is_waiting(move: Move, amend: Amend) -> bool:
+def is_waiting(move: Move, amend: Amend) -> bool:
     """Whether it is a schedule whose action is still to run."""
     if move.kind != SCHEDULE:
         return False
@@ -238,7 +243,7 @@ def _in_order(moves: Iterable[Move], amend: Amend) -> list[Move]:
     """Those that have set their parameter, or are about to, in the order in which the ranks do that."""
     timed = []
     for move in moves:
-        if _is_waiting(move, amend):
+        if is_waiting(move, amend):
             continue
         if (outcome := amend(move)) is None:
             timed.append((math.inf, move.index, move))

@@ -2,6 +2,7 @@
 
 A schedule, a forcing and an alarm write later than where they are logged. To other users' commands, each counts until
 its last write. A basis from before that write is stale, and one that has a basis itself *holds* its place until then.
+What is not known counts as "may have written", and a newer reply settles it.
 
 No I/O and no clock.
 """
@@ -13,7 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct, msgpack
 
-from livesteer.log.acting import Acting, Deferred
+from livesteer.log.acting import Acting, Deferred, is_waiting
 from livesteer.log.footprints import Row, Search, among, indexed_rows, summary_of
 from livesteer.log.records import Refusal
 from livesteer.log.state import State
@@ -34,7 +35,11 @@ class Basis(NamedTuple):
 
     last: int  # entry
     step: int
-    time: float | None = None
+    time: float | None = None  # If the sender gave none, it is the latest that the run is known to have reached then.
+
+    @property
+    def moment(self) -> tuple[int, float]:
+        return self.step, -math.inf if self.time is None else self.time
 
 
 class Guard(Struct, frozen=True, array_like=True):
@@ -78,12 +83,14 @@ class Referee:
         acting, basis = self._now_acting(), guard.basis
         if not acting.deferred:
             return body
-        step, time = (basis.step, -math.inf if basis.time is None else basis.time) if basis else (math.inf, math.inf)
+        step, time = basis.moment if basis else (math.inf, math.inf)
         user, holds, writes = command.user, command.holds, eventual_writes(command)
         others = [it for it in acting.deferred if holds or it.holds or (it.step > step and it.time > time)]
         others = [it for it in others if it.user != user and overlap(writes, it.writes)]
         if basis and (unseen := [it.index for it in others if self._has_written_since(it, basis, guard)]):
-            return _written_since(unseen)
+            # The sender's next reply waits for the last entry that is named, so it shows what a cancel has done.
+            cancels = [at for it in unseen for at in acting.open_cancels(it, self._state.outcome_of, basis.last)]
+            return _written_since(unseen, max(cancels, default=0))
         now = (max(guard.step, step), max(guard.time, time)) if basis else (guard.step, guard.time)
         coming = [it for it in others if not it.is_over_at(*now) and acting.will_act(it, self._state.outcome_of)]
         if not guard.override and (held := [it for it in coming if holds or it.holds]):
@@ -96,16 +103,18 @@ class Referee:
     def _has_written_since(self, deferred: Deferred, basis: Basis, guard: Guard) -> bool:
         """A forcing that goes on is left to `_of_forcing`, and an alarm's firing is an entry."""
         acting, amend = self._now_acting(), self._state.outcome_of
-        time = guard.time if basis.time is None else basis.time
+        step, time = basis.moment
         if deferred.kind == ALARM or not (move := acting.cancellable(deferred.index)):
             return False
         if deferred.kind == FOLLOW:
             then = acting.forcing(move.parameter, time, amend, basis.last)
             return bool(then and then.index == move.index and not acting.forcing(move.parameter, guard.time, amend))
         if (outcome := amend(move)) and outcome.action and outcome.status in RAN:
-            return (outcome.step or 0) > basis.step
-        is_due = deferred.is_over_at(guard.step, guard.time) and not deferred.is_over_at(basis.step, time)
-        return is_due and acting.will_act(deferred, amend)  # Its outcome is on its way.
+            return (outcome.step or 0) > step
+        if deferred.is_over_at(step, time) or not is_waiting(move, amend):
+            return False
+        is_due = deferred.is_over_at(guard.step, guard.time) and acting.will_act(deferred, amend)
+        return is_due or bool(acting.open_cancels(move.index, amend, basis.last))  # An outcome is on its way.
 
     def _of_overlap(self, body: bytes, guard: Guard, based_on: int) -> Refusal | None:
         head = self._state.head
@@ -144,8 +153,11 @@ class Referee:
         return self._acting
 
 
-def _written_since(found: list[int]) -> Refusal:
+def _written_since(found: list[int], cancel: int = 0) -> Refusal:
     why = f"command {found[0]} has written to the same place since the reply that this one is based on"
+    if cancel:
+        why = f"command {found[0]} may write to the same place until its cancel, command {cancel}, has applied"
+        found = [*found[: ENTRIES_MAX - 1], cancel]
     return Refusal(Conflict.code, f"{why}; look again, and then decide", None, tuple(found[:ENTRIES_MAX]))
 
 
