@@ -32,6 +32,13 @@ typedef struct {
     Range batches[]; /* by gateway */
 } Words;
 
+/* A rest has no ballot. Its reduction still times the step, since the sensor needs each step's own slack. */
+typedef struct {
+    double value;
+    Range ending;
+    double times[TIMES];
+} RestWords;
+
 /* The numbers of one gateway's batches. */
 typedef struct {
     const int64_t *newest; /* on the board */
@@ -42,7 +49,7 @@ typedef struct {
 } Gateway;
 
 /* What `watch` is given, before each gateway's `newest`. */
-enum { WORDS, OFFERED, VOTING, BALLOTS, STAGED, CALLS, WARY, PLACES, PLACE, VOTED, WATCHED };
+enum { WORDS, REST, OFFERED, VOTING, BALLOTS, STAGED, CALLS, WARY, PLACES, PLACE, VOTED, WATCHED };
 
 typedef struct {
     PyObject ob_base;
@@ -76,6 +83,7 @@ static PyObject *watch(Votes *it, PyObject *args) {
     for (long at = 0; at < WATCHED + gateways; at++) {
         PyObject *view = PyTuple_GET_ITEM(views, at);
         size_t size = at == WORDS ? sizeof(Words) + gateways * sizeof(Range) : at == OFFERED ? 8 * OFFERS : 8;
+        if (at == REST) size = sizeof(RestWords);
         if (!PyMemoryView_Check(view) || (size_t)PyMemoryView_GET_BUFFER(view)->len < size) return malformed(), NULL;
     }
     if (!it->gateway && !(it->gateway = PyMem_Calloc(gateways + 1, sizeof(Gateway)))) return PyErr_NoMemory();
@@ -171,6 +179,32 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     return PyFloat_FromDouble(words->value > -INFINITY ? words->value : NAN);
 }
 
+static PyObject *cast_rest(Votes *it, PyObject *const *args, Py_ssize_t given) {
+    if (given != 2 || !it->views) return malformed(), NULL;
+    double value = PyFloat_AsDouble(args[0]), began = PyFloat_AsDouble(args[1]), now, times[TIMES];
+    if (PyErr_Occurred() || sums_add_quick(it->sensor, began)) return NULL;
+    now = it->sensor->aside_until;
+    if (sums_cast(it->sensor, now, times)) return NULL;
+    RestWords *words = it->at[REST];
+    WORD(VOTING) = 1;
+    *words = (RestWords){isnan(value) ? -INFINITY : value};
+    for (int at = 0; at < TIMES; at++) words->times[at] = -times[at];
+    return sums_add_quick(it->sensor, now) ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *count_rest(Votes *it, PyObject *unused) {
+    if (!it->views) return malformed(), NULL;
+    const RestWords *words = it->at[REST];
+    Sums *sensor = it->sensor;
+    double times[TIMES];
+    if (sums_leave(sensor)) return NULL;
+    for (int at = 0; at < TIMES; at++) times[at] = -words->times[at];
+    if ((differs(words->ending) && tell(it, NAME("_refuse_rest"), NULL)) || sums_count(sensor, times)) return NULL;
+    sensor->slack_s += sensor->left_at - sensor->cast_at;
+    WORD(VOTING) = 0;
+    return PyFloat_FromDouble(words->value > -INFINITY ? words->value : NAN);
+}
+
 /* True for a new step. Frames and answers are matched by counting, so all ranks must publish at the same. */
 static PyObject *note_publish(Votes *it, PyObject *given) {
     double step = PyFloat_AsDouble(given);
@@ -211,7 +245,8 @@ static void release(Votes *it) {
 
 static PyMethodDef methods[] = {
     METHOD(cast, METH_FASTCALL),  METHOD(close_batches, METH_NOARGS), METHOD(count, METH_O),
-    METHOD(note_publish, METH_O), METHOD(take_batches, METH_NOARGS),  METHOD(watch, METH_VARARGS), {NULL},
+    METHOD(note_publish, METH_O), METHOD(take_batches, METH_NOARGS),  METHOD(watch, METH_VARARGS),
+    METHOD(cast_rest, METH_FASTCALL), METHOD(count_rest, METH_NOARGS), {NULL},
 };
 
 #define OWN(name, type) {"_" #name, type, offsetof(Votes, name)}
@@ -238,5 +273,6 @@ static PyTypeObject votes_type = {
 
 int add_ballot_types(PyObject *module) {
     if (PyModule_AddType(module, &sums_type) || PyModule_AddType(module, &votes_type)) return -1;
+    if (PyModule_AddIntConstant(module, "REST_WORDS", sizeof(RestWords) / sizeof(double))) return -1;
     return PyModule_AddIntConstant(module, "BALLOT_WORDS", sizeof(Words) / sizeof(double));
 }

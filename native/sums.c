@@ -207,7 +207,7 @@ static PyMemberDef members[] = {
     OWN(first), OWN(felt), OWN(began_s), OWN(began_cpu_s), OWN(waited_s), OWN(spun_s), OWN(aside_until),
     OWN(period_s), OWN(upkeep_s), OWN(mates_s), OWN(agent_s), OWN(elsewhere_s), OWN(slack_s), OWN(commanded_s),
     OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
-    OPEN(busy_from), OPEN(lead_s), OPEN(slowness),
+    OPEN(busy_from), OPEN(lead_s), OPEN(slowness), OPEN(quick_s),
     SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
 };
 /* clang-format on */

@@ -53,6 +53,10 @@ def main(seconds: str = "30", ranks: str = "12", cores: str = "3", work: str = "
     plain = rest[~kinds.any(1)].mean()
     print(f"all {own.mean():.0f}: answer_staged {answers.mean():.0f}, on_access {access.mean():.0f}", end="")
     print(f", and the rest of a plain step {plain:.0f}")
+    if (resting := ~kinds.any(1) & (answers == 0)).any():
+        print(
+            f"  a step with no answers, such as a rest: {own[resting].mean():.0f}, in {resting.mean():.1%} of the steps"
+        )
     for place, name in enumerate(["commands", "accounts", "a frame"]):
         chosen = (kinds[:, place] > 0) & ~kinds[:, place + 1 :].any(1) & ((kinds.sum(1) == 1) | (place == 2))
         further = rest[chosen].mean() - plain if chosen.any() else 0.0

@@ -216,6 +216,7 @@ class Sums:
     def count(self, *times: float) -> None:
         """After a ballot, with the greatest of each that any rank has voted."""
 
+REST_WORDS: int
 BALLOT_WORDS: int  # that `Votes` casts, before two for each gateway
 
 class Votes:
@@ -235,6 +236,9 @@ class Votes:
         """Fill in the votes, for the caller to reduce in place and then `count`. It times itself."""
     def count(self, in_step: bool, /) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
+    def cast_rest(self, value: float, began: float, /) -> None:
+        """As `cast`, for a step with no ballot. It ends the quick call that `began` then."""
+    def count_rest(self) -> float: ...
     def close_batches(self) -> None:
         """At `apply`: settle what this boundary answers, since a later ballot may come before its `publish`."""
     def take_batches(self) -> list[tuple[int, int, int]]:

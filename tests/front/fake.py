@@ -60,7 +60,7 @@ class FakeRunState:
 
     is_whole = dead = stuck = False
     is_current = regular = mark = True
-    stepped_at = 0.0
+    stepped_at = gap_s = 0.0
     undefinings = 0
     attempt = property(lambda self: self._world.attempt)
     step = property(lambda self: self._world.step)

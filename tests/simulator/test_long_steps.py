@@ -1,10 +1,9 @@
-"""Loads that last, at steps so long that a steady load has much credit and few steps may share a boundary."""
+"""Loads that last, at steps so long that a steady load has much credit and the cadence must stay short."""
 
 import pytest
 
 from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.traffic import Stream, Team, churn, measure, probe
-from tests.support import unmet
 from tests.support.simulator.budget import BUDGET
 
 
@@ -19,7 +18,6 @@ def test_a_load_that_stays_a_little_too_great_is_not_taken_for_a_slow_spell(step
         assert 0.8 * BUDGET < measure(world, 60).added < BUDGET
 
 
-@unmet("at most two steps of 0.2 s share a boundary, and commands leave their fixed cost too little")
 def test_a_storm_of_commands_and_queries_with_a_high_fixed_cost_fit_together():
     costs = Costs(step_s=0.25, query_s=1e-4, answering_s=0.012, command_s=1e-3)
     with CoreWorld(costs, nodes=2, ranks_per_core=1) as world:

@@ -103,7 +103,8 @@ class NodeRanks:
     def note_short(self, shortage: int = tree.SHORT) -> None:
         for bit, word in _SHORTAGES.items():
             if self.board and shortage & bit:
-                self.board.signal(word, monotonic(), _SHORT_S + self.state().step_s)
+                state = self.state()
+                self.board.signal(word, monotonic(), _SHORT_S + state.allowance.answer_steps * state.step_s)
 
     def note_frames_missed(self) -> None:
         """Have the ranks answer for a while, so that each frame that they keep lasts longer."""

@@ -14,20 +14,19 @@ from __future__ import annotations
 from itertools import repeat
 
 from livesteer.budget.allowance import Allowance
+from livesteer.budget.cadence import CEILING, Cadence, shared_part
 from livesteer.budget.monitors import MonitorsPace
 from livesteer.budget.queries import RANGE, RESTING_RATE, QueryPace, follow
 from livesteer.budget.reading import Reading, Spent
 
 # The margin is for what no clock shows, such as the solver's caches going cold, and its reduction being wider.
-TARGET = 0.9  # of the budget
-CEILING = (
-    0.96  # Queries may go so far while they are no flood, since holding back a load that nearly fits saves little.
-)
+TARGET = 0.9  # of the budget. Queries that are no flood may go up to the CEILING, since holding them saves little.
 UNSEEN_S = 2e-5  # comes off the target for each ballot, down to the next share of the budget
 TARGET_MIN = 0.8
 COMMANDS_TARGET = 0.8  # at most, for a storm of commands, since their reductions also leave ranks out of step
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
 _COMMANDS_FIRST = 2 / 3  # of what is left
+_COMMANDS_KEEP = 0.4  # of the budget. Beyond this they yield to the queries' cost that no refusal would save.
 COMMANDS_FLOOR = 1 / 3  # at least, of what would be left with no monitors, or of half the target if that is more
 _BESIDE_COMMANDS_MIN = 1 / 12  # of the target is left for other requests, while commands take that floor
 _MARGINAL_FLOOR = 0.2  # of the budget, less what monitors take. Refusing a load that costs no more saves too little.
@@ -76,6 +75,7 @@ class Controller:
     def __init__(self, budget: float) -> None:
         self.allowance = Allowance(0, budget, RESTING_RATE * budget, Spent().shown, pace=TARGET * budget)
         self.recent = Spent()
+        self.cadence = Cadence()
         self.queries = QueryPace(budget)
         self.orders = MonitorsPace()
         self._admitted_s = 0.0  # that gateways have lately sent for the ranks to answer
@@ -84,8 +84,11 @@ class Controller:
         self._recent_s = self._shown_s = 0.0
         self._actions_s = 0.0  # that scheduled actions have lately taken
 
-    def settle(self, reading: Reading, budget: float, step_s: float = 0.0, gap_s: float = 0.0) -> None:
-        """End a period. `step_s` is the usual step time, and `gap_s` the time between batches of commands."""
+    def settle(self, reading: Reading, budget: float, step_s: float = 0.0, gap_s: float = 0.0, apart: int = 1) -> None:
+        """End a period. `step_s` is the usual step time, and `gap_s` the time between batches of commands.
+
+        Ballots are `apart` steps apart whatever the cadence.
+        """
         before, elapsed_s, signals = self.allowance, reading.elapsed_s, reading.signals
         stretch = recent_s(step_s) / RECENT_S
         kept = RECENT_S / (RECENT_S + elapsed_s / stretch)
@@ -97,11 +100,18 @@ class Controller:
         self._recent_s = kept * self._recent_s + elapsed_s
         self._actions_s = kept * self._actions_s + reading.actions_s
         self._recent_spent = _faded(self._recent_spent, kept, lasting)
+        now_spent = reading.spent
+        if (change := self.cadence.settle(reading, lasting, budget, step_s, apart, self.queries)) != 1:
+            # Nothing is to be refused for a cost that the new cadence saves.
+            self._recent_spent, lasting, now_spent = [
+                _faded(shared_part(it, reading), change - 1, it) for it in (self._recent_spent, lasting, now_spent)
+            ]
+            reading = reading._replace(marginal=self.queries.follow_cadence(change, reading.marginal))
         self.recent = recent = shares_of(self._recent_spent, self._recent_s)
 
         target = max(TARGET * budget - UNSEEN_S * reading.ballots / (elapsed_s or 1.0), TARGET_MIN * budget)
         # Several stalls in a row raise the mean for long, so that counts only while periods bear it out.
-        now = shares_of(reading.spent, elapsed_s)
+        now = shares_of(now_spent, elapsed_s)
         fixed = min(recent.fixed, 2 * now.fixed)
         commands_floor = COMMANDS_FLOOR * max(target - max(fixed - recent.orders, 0.0), target / 2)
         commanded = min(recent.commands, commands_floor)
@@ -110,7 +120,11 @@ class Controller:
             spared = self.orders.settle(reading, now, recent, budget, target, least) / least
             commands_floor, commanded, least = spared * commands_floor, spared * commanded, spared * least
         left = max(target - fixed - recent.meetings, least)
-        commands_floor = max(commands_floor, min(_COMMANDS_FIRST * left, left - _BESIDE_COMMANDS_MIN * target))
+        unrefused = (1 - reading.marginal) * recent.quick + min(
+            reading.marginal * recent.quick, _MARGINAL_FLOOR * budget
+        )
+        first = min(_COMMANDS_FIRST * left, max(left - unrefused, _COMMANDS_KEEP * budget))
+        commands_floor = max(commands_floor, min(first, left - _BESIDE_COMMANDS_MIN * target))
         commanded = min(recent.commands, commands_floor)
         if acted := min(self._actions_s / (self._recent_s or 1.0) * (1 + sum(recent)), recent.commands):
             commanded = max(commanded, min(acted, left - _BESIDE_COMMANDS_MIN * target))

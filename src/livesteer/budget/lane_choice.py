@@ -100,4 +100,5 @@ class LaneChoice:
         answers = max(quick - fetching, 0.0) * (2 if self._wary_s > 0 else _AGENTS_PART)
         others = recent.fixed - recent.frames + min(recent.commands + recent.meetings, COMMANDS_FLOOR * budget)
         total = share * budget + answers + others
-        return share <= FRAMES_SHARE and total <= TARGET * budget and not reading.signals.short
+        is_held = reading.signals.short or controller.cadence.steps > 1
+        return share <= FRAMES_SHARE and total <= TARGET * budget and not is_held

@@ -1,12 +1,9 @@
 """Holds quick queries to their share of the budget. It is pure, and every rank holds an equal copy.
 
-Their cost has a *fixed* part, which a boundary pays for one query as for a hundred, and a *marginal* part. As their
-account runs into debt, each part gets the one policy that saves it:
-
-- Queries *wait*: twice as many steps share a boundary, which halves the fixed part. One user's flood must not do that
-  to modest users.
-- Once the account is overdrawn, the excess is *stopped*: gateways get the rate whose marginal cost fits, and refuse
-  what that can't pay for. A load whose marginal cost is small is never refused, since that would save next to nothing.
+Their cost has a *fixed* part, which a boundary pays for one query as for a hundred, and a *marginal* part. A longer
+cadence saves the first (cadence.py). If their account is overdrawn all the same, gateways get the rate whose marginal
+cost fits, and refuse what that can't pay for. A load whose marginal cost is small is never refused, since that would
+save next to nothing.
 
 A debt is repaid from what queries leave of their share, and only a flood is cut deeply for it.
 journal/one-account.md has the measurements.
@@ -25,18 +22,15 @@ _CREDIT_S, _CREDIT_STEPS = 1.0, 16  # Queries may run ahead by the budget of so 
 # A load that is under so many times what has fitted is steady, and has so many times that credit. Its debt comes of a
 # host's slow spell, which no refusal would shorten.
 _STEADY, _STEADY_CREDIT = 1.6, 2.0
+_SEEN_S = 1.0  # A load's first moments don't show that it fits.
 _USED_TO_S = 20.0  # A load that has nearly fitted for about so long counts as one that has.
 _SPELL_S = 20.0  # A cost that has been too great for longer is no slow spell, so it has only the usual credit.
-# Sharing a boundary hurts more at longer steps. So beyond this length, a steady load's credit grows faster.
+# A longer cadence hurts more at longer steps. So beyond this length, a steady load's credit grows faster.
 _LONG_STEP_S, _STRETCH_MAX = 0.115, 4.0
 # A rate that holds queries back restores this part of the credit, up to the budget of so long, so no debt lasts long.
 _IN_HAND, _IN_HAND_S = 0.7, 1.15
 _REPAYING_S = 2.5  # That takes about so long, and meanwhile it is between these parts of the rate that fits.
 _IF_STEADY, _IN_FLOOD, _OTHERWISE = (0.95, 1.25), (0.5, 1.0), (0.85, 1.25)
-_WORTH_A_SECOND = 0.5  # For each second that sharing adds to a wait, the fixed part must be so much of their share.
-# So many steps share a boundary only if they take less than so long together, and more only within the last.
-# Each doubling saves half as much as the one before, and doubles the burst of replies, whose last may come stale.
-_APART_S_MAX, _BRIEF_S = {2: 2.0, 4: 0.8}, 0.25
 
 
 def follow(rate: float, resting: float, load: float, elapsed_s: float, short: bool) -> float:
@@ -56,8 +50,7 @@ class QueryPace:
     def __init__(self, budget: float) -> None:
         self.account = Account()
         self.rate = RESTING_RATE * budget
-        self.steps = 1  # So many share a boundary.
-        self._shared_at_s = 0.0  # The least that has been owed since that last grew.
+        self.stretch = 1.0  # A steady load has so many times the credit, for the length of its steps.
         # Means over the last few seconds, for each second: what the ranks were sent, and the two parts of its cost.
         self._admitted = self._marginal = self._fixed = self._recent_s = 0.0
         self._fitted = 0.0  # `_admitted`, when nothing was last owed, or as it has since been for long
@@ -71,22 +64,20 @@ class QueryPace:
         account, short = self.account, reading.signals.short
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(reading.elapsed_s - reading.spent.quick, reading.elapsed_s / RANGE) or 1.0
-        credit_s, owed_before_s = budget * max(_CREDIT_S, _CREDIT_STEPS * step_s), account.owed_s
+        credit_s = budget * max(_CREDIT_S, _CREDIT_STEPS * step_s)
         over_s = max(_REPAYING_S, credit_s / budget, 4 * own_s)
         self._follow_costs(reading, spent_s, own_s, over_s)
         load, is_steady = spent_s / own_s / aim, 0 < self._admitted < _STEADY * self._fitted
         is_too_great = short or self._marginal + self._fixed > aim
         self._too_great_s = min(max(self._too_great_s + (own_s if is_too_great else -own_s), 0.0), 2 * _SPELL_S)
         is_spell = is_steady and self._too_great_s < _SPELL_S
-        stretch = min(max(step_s / _LONG_STEP_S, 1.0), _STRETCH_MAX) if is_spell else 1.0
+        self.stretch = stretch = min(max(step_s / _LONG_STEP_S, 1.0), _STRETCH_MAX) if is_spell else 1.0
         overdraft_s = aim * max(_REPAYING_S, own_s)
         account.settle(spent_s - aim * own_s, stretch * credit_s * (_STEADY_CREDIT if is_spell else 1.0), overdraft_s)
-        if not account.owed_s and reading.spent.quick <= aim * own_s:
+        if not account.owed_s and reading.spent.quick <= aim * own_s and self._recent_s > _SEEN_S:
             self._fitted = self._admitted
         elif not short and self._marginal + self._fixed < _STEADY * aim:
             self._fitted += (self._admitted - self._fitted) * own_s / (own_s + _USED_TO_S)
-        longest_step_s = max(step_s, own_s / (reading.steps or 1))
-        self._share_boundaries(reading, owed_before_s, stretch * credit_s / 4, aim, longest_step_s)
 
         is_limited = short or (account.overdrawn_s > 0 and load > 1)
         least, most = _IF_STEADY if is_steady else _IN_FLOOD if reading.signals.flooded else _OTHERWISE
@@ -102,28 +93,14 @@ class QueryPace:
             rate = fitting if is_limited and account.owed_s else max(fitting, rate, resting * (account.balance_s > 0))
         self.rate = min(max(rate, resting / RANGE), 2 * self.rate, resting * RANGE)
 
+    def follow_cadence(self, change: float, marginal: float) -> float:
+        """The fixed cost changes by this factor. Returns what a `marginal` part of the cost then becomes."""
+        self._fixed *= change
+        return marginal / (marginal + change * (1 - marginal))
+
     def _follow_costs(self, reading: Reading, spent_s: float, own_s: float, over_s: float) -> None:
         """The means begin with a load's first period."""
         self._recent_s = self._recent_s * over_s / (over_s + 2 * own_s) * (self._admitted > 0) + own_s
         self._admitted += (reading.admitted_s - self._admitted * own_s) / self._recent_s
         self._marginal += (spent_s * reading.marginal - self._marginal * own_s) / self._recent_s
         self._fixed += (spent_s * (1 - reading.marginal) - self._fixed * own_s) / self._recent_s
-
-    def _share_boundaries(
-        self, reading: Reading, owed_before_s: float, band_s: float, aim: float, step_s: float
-    ) -> None:
-        """The steps double whenever the debt has risen by `band_s`, and halve once that would fit."""
-        owed_s, steps = self.account.owed_s, self.steps
-        # A first sudden rise may be a flood's, and gateways have yet to say whose.
-        has_risen = min(owed_s, owed_before_s + band_s / 2) > max(self._shared_at_s, band_s) + band_s
-        is_held = (reading.signals.short or owed_s > 4 * band_s) and owed_before_s > band_s
-        room = aim if owed_s < band_s else aim / 2
-        if reading.signals.hogged:
-            steps = 1
-        elif (has_risen or is_held) and self._fixed > min(_WORTH_A_SECOND * steps * step_s, 1 / 4) * aim:
-            steps *= 1 + (2 * steps * step_s < _APART_S_MAX.get(2 * steps, _BRIEF_S))
-        elif self._marginal + 2 * self._fixed < room or steps * step_s > _APART_S_MAX[2]:
-            steps = max(steps // 2, 1)
-        self._shared_at_s = owed_s if steps > self.steps else min(self._shared_at_s, owed_s)
-        self._fixed *= self.steps / steps
-        self.steps = steps

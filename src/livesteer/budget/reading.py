@@ -19,11 +19,12 @@ class Spent(NamedTuple):
     transfers: float = 0.0  # their gathers and uploads
     reports: float = 0.0  # their reports, beats and staging of commands
     meetings: float = 0.0  # the collectives that batches of commands add, with the waits that those make
+    intake: float = 0.0  # the part of commands' time that a boundary pays for one as for many, where ranks may rest
 
     @property
     def fixed(self) -> float:
         """The part that no refusal of a query would save."""
-        return self.upkeep + self.frames + self.orders + self.reports
+        return self.upkeep + self.frames + self.orders + self.reports + self.intake
 
     @property
     def quick(self) -> float:
@@ -39,7 +40,7 @@ class Spent(NamedTuple):
     def shown(self) -> tuple[float, ...]:
         """By the Allowance's KINDS."""
         agents = self.agents + self.background + self.reports
-        commands = self.commands + self.meetings
+        commands = self.commands + self.meetings + self.intake
         return self.upkeep, commands, self.frames + self.copies, self.answers, agents, self.orders
 
 
@@ -78,3 +79,10 @@ class Reading(NamedTuple):
     actions_s: float = 0.0  # the part of the commands' time that scheduled actions took, which no gateway can pace
     in_step: bool = True  # whether the ballots rode in the solver's own reductions
     drift_lost: float = 0.0  # With no `agree`: the share of its time that the run has lately lost to ballots.
+    voting_s: float = 0.0  # the part of upkeep that ballots took, and that a rest would not
+    intake_s: float = 0.0  # the part of the commands' time that does not grow with their number
+
+    @property
+    def voting(self) -> float:
+        """`voting_s` as a fraction of upkeep."""
+        return min(self.voting_s / self.spent.upkeep, 1.0) if self.voting_s > 0 < self.spent.upkeep else 0.0

@@ -37,12 +37,13 @@ class Rhythm:
     def __init__(self) -> None:
         self.step_s = 0.0
         self.skipped_steps = 0  # after each step that has a ballot
+        self.cadence = 1  # The budget has ballots so many steps apart, or more. The steps between are then rests.
         self.span_steps = 0  # with no `agree`: a ballot is counted this many steps after it is cast
         self.regular = True  # fresh frames are kept, so agents answer; otherwise the ranks do
         self.frame_steps = 1  # how many steps apart fresh frames are
-        self.answer_steps = 1  # how many steps apart the ranks answer, at least
+        self.fetch_steps = 1  # how many steps apart the ranks fetch the solver's arrays for answers, at least
+        self.answer_steps = 1  # the same, but no less than the cadence
         self.command_steps = 1  # the same for batches of commands
-        self.intake_steps = 1  # and for new commands that take no collective
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.backlog_steps = 1.0  # and for those of a backlog of expensive ones
         self.batches = Batches()
@@ -68,15 +69,15 @@ class Rhythm:
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
         self._plan_answers(reading, allowance.budget, step_s)
-        self.answer_steps = max(self.answer_steps, controller.queries.steps)
         if allowance.period >= STARTING_PERIODS:
-            self._plan_ballots(reading, allowance.budget, step_s, controller.queries.steps)
+            self._plan_ballots(reading, allowance.budget, step_s)
         self._plan_frames(reading, controller, step_s)
+        self.cadence = 1 if self.regular else controller.cadence.steps
+        self.answer_steps = max(self.fetch_steps, controller.cadence.steps)
         for_copies = max(allowance.background_rate - controller.recent.background, allowance.background_rate / 2)
         self._plan_copies(reading, allowance.budget, for_copies)
         self.batches.settle(reading, controller, self.step_s)
         self.command_steps = self.batches.steps_apart(step_s)
-        self.intake_steps = controller.queries.steps
         self.backlog_steps = max(self.batches.backlog_gap_s / step_s, 1.0)
 
     def _follow_steps(self, reading: Reading) -> None:
@@ -89,7 +90,7 @@ class Rhythm:
             self.step_s += (self._stepless_s / reading.steps - self.step_s) / 3
             self._stepless_s = 0.0
 
-    def _plan_ballots(self, reading: Reading, budget: float, step_s: float, shared_steps: int) -> None:
+    def _plan_ballots(self, reading: Reading, budget: float, step_s: float) -> None:
         share = BALLOTS_SHARE * budget
         gap_s = min(reading.ballot_s / share, _BALLOT_GAP_S_MAX)
         self.skipped_steps = min(max(int(gap_s / step_s) - 1, 0), _SKIPPED_MAX)
@@ -110,8 +111,6 @@ class Rhythm:
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
         if span * step_s > _SPAN_S_MAX and max(reading.drift, reading.drift_lost) < DRIFT_SHARE * budget:
             span = min(span, self.span_steps - (reading.drift < share and not is_needed))
-        if span == 1 and shared_steps > 1:
-            span = 2
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
 
     def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
@@ -119,7 +118,7 @@ class Rhythm:
         share = FOLLOWED_SHARE if reading.signals.followed else FETCHING_SHARE
         fetching_s = min(reading.fetch_s / (share * budget), _SPAN_S_MAX)
         fetching_s = max(fetching_s, reading.fetch_s / (FOLLOWED_SHARE * budget))
-        self.answer_steps = math.ceil(fetching_s / step_s)
+        self.fetch_steps = math.ceil(fetching_s / step_s)
 
     def _plan_frames(self, reading: Reading, controller: Controller, step_s: float) -> None:
         """After a request has had to wait for a frame they are far apart, so that each outlasts a slow network."""

@@ -282,12 +282,13 @@ class Income:
         self._period_s = 0.0
         self._earned_until_s = 0.0  # on the ranks' clock
 
-    def take_s(self, allowance: Allowance, now: float, stalled: bool) -> float:
-        """The seconds that have been earned since the last call."""
+    def take_s(self, allowance: Allowance, now: float, stalled: bool, gap_s: float = 0.0) -> float:
+        """The seconds that have been earned since the last call. Steered boundaries are `gap_s` apart."""
         if allowance.period != self._heard.period:
             periods = allowance.period - self._heard.period
             if periods > 0 and self._heard.period:
                 self._period_s = (allowance.clock_s - self._heard.clock_s) / periods
+                self._period_s = max(self._period_s, 3 * gap_s * (allowance.answer_steps > 1))  # It may grow so long.
                 self._earned_until_s = min(self._earned_until_s, allowance.clock_s + self._period_s)
             else:  # An attempt begins, and its clock with it.
                 self._earned_until_s = allowance.clock_s

@@ -82,13 +82,14 @@ class Sensor(Sums):
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 20 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 23 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
         *("_drift_lost", "_effects_s", "_fetched_s", "_paces_s", "_longest_s", "_was_commanded"),
         *("_met", "_met_after", "_slowness"),
         *("_cast_steps", "asked_s", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
+        *("receipted_s", "voting_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
@@ -144,6 +145,8 @@ class Sensor(Sums):
         self.copy_s = 0.0
         self.fetch_s = self._fetched_s = 0.0
         self.asked_s = 0.0  # of its answers' time in this period grows with the number of questions
+        self.receipted_s = 0.0  # The same for its commands' time, and their number.
+        self.voting_s = 0.0  # of its upkeep in this period has gone on ballots
         self.steps = 0
         self._cast_steps = 0  # `steps` when this rank last voted on a period, which may be a ballot's span before 0
         self._step_s = self._step_slack_s = 0.0  # this rank's means, in the last period
@@ -249,7 +252,9 @@ class Sensor(Sums):
         self._spent_s[UPKEEP] += self._upkeep_s
         ballot_s = self._spent_s[UPKEEP] / (self._ballots + 1)
         self._slowness.cast(self.table, self._core, sharers)
-        marginal, self.asked_s = min(self.asked_s / (self._spent_s[ANSWERS] or math.inf), 1.0), 0.0
+        parts = (self.asked_s, ANSWERS), (self.receipted_s, COMMANDS), (self.voting_s, UPKEEP)
+        marginal, receipted, voting = [min(it / (self._spent_s[kind] or math.inf), 1.0) for it, kind in parts]
+        self.asked_s = self.receipted_s = self.voting_s = 0.0
         spent_s, commanded_s = self._take_kinds(sharers), self._commanded_s
         self._excuse_a_stop()
         sharers *= self.slowness
@@ -262,6 +267,9 @@ class Sensor(Sums):
             self._slack_s,
             marginal * spent_s[ANSWERS],
             (1 - marginal) * spent_s[ANSWERS],
+            receipted * spent_s[COMMANDS],
+            (1 - receipted) * spent_s[COMMANDS],
+            voting * spent_s[UPKEEP],
             *astuple(self._met),
             *spent_s,
             *signals,
@@ -282,15 +290,16 @@ class Sensor(Sums):
         by_drift_s, with_timing_s, with_monitors_s, lost_s, usable_s, drift, ballot_s, commanded_s = votes[:8]
         self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
-        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, marginal_s, fixed_s, *most = [
-            -it for it in votes[8:]
-        ]
+        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[8:]]
+        marginal_s, fixed_s, receipted_s, intake_s, voting_s, *most = most
         met, most = _Meetings(*most[:4]), most[4:]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         added_s = self._delay_s if in_step and not skipping else self.most_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
         # Where ranks must meet, the run loses at least the time of the one that is held for least.
         work_s = spent_s[COMMANDS]
+        intake_s = work_s * intake_s / (intake_s + receipted_s or math.inf)
+        voting_s = spent_s[UPKEEP] * voting_s / (kinds_s[UPKEEP] or math.inf)
         met_s = max(lost_s - with_monitors_s - work_s, 0.0)
         if in_step:
             waits_s = max(met_s, commanded_s_max - max(met.before_s, work_s)) if met.count else met_s
@@ -315,6 +324,7 @@ class Sensor(Sums):
         spent = Spent._make(spent_s)._replace(meetings=met_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
         reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
+        reading = reading._replace(voting_s=voting_s, intake_s=intake_s)
         if kinds_s[ANSWERS] and not kinds_s[FRAMES]:  # Agents' work on the ranks' answers is taken to divide alike.
             reading = reading._replace(marginal=marginal_s / (marginal_s + fixed_s))
         if not in_step:
@@ -381,4 +391,4 @@ class Sensor(Sums):
         for kind in _OWN_KINDS:
             self._spent_s[kind] = 0.0
         self._upkeep_s = self._mates_s = self._agent_s = self._elsewhere_s = 0.0
-        return [crowding * it for it in own_s] + [scale * it for it in parts_s] + [0.0]
+        return [crowding * it for it in own_s] + [scale * it for it in parts_s] + [0.0, 0.0]

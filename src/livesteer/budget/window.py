@@ -94,8 +94,8 @@ class BoundaryWindow(Window):
         self._full_at = self.shed_at = -math.inf
         self._backlogs: deque[tuple[float, int]] = deque()  # of the trial so far, with their times
 
-    def follow(self, now: float, step_s: float, boundary: tuple[int, int]) -> None:
-        """Call it when a boundary's answers begin to come, with its attempt and ordinal."""
+    def follow(self, now: float, step_s: float, boundary: tuple[int, int], stride: int = 1) -> None:
+        """Call it when a boundary's answers begin to come, with its attempt and ordinal. They are `stride` apart."""
         self._boundaries.append((now, boundary))
         # A small burst shows only the way's length, and one slow burst may have met a fault.
         if self._burst_bytes >= _BYTES_MIN:
@@ -104,10 +104,12 @@ class BoundaryWindow(Window):
         self._steps_s.append(now - self._burst_at)
         self._burst_at = now
         self._burst_bytes = 0
-        self._step_s = max(step_s, _STEP_S_MIN)
-        self._grace_s = max(median(self._steps_s), _STEP_S_MIN) - _WAY_S
+        self._step_s = max(stride * step_s, _STEP_S_MIN)
+        # No boundary is heard of in a rest, so the clock alone then says when the answers of this one turn stale.
+        grace_s = median(self._steps_s) if stride == 1 else max(_FRESH_STEPS * step_s, step_s + _STEP_S_MIN)
+        self._grace_s = max(grace_s, _STEP_S_MIN) - _WAY_S
         if self._bytes_per_s:  # A pause raises the mean step, and yet the steps after it are as short as ever.
-            fresh_s = max(min(step_s, _FRESH_STEPS * median(self._steps_s)), _STEP_S_MIN)
+            fresh_s = max(min(min(stride, 2) * step_s, _FRESH_STEPS * median(self._steps_s)), _STEP_S_MIN)
             self._limit = max(self._bytes_per_s * fresh_s, 2 * _BYTES_MIN)
 
     def take(self, user: Hashable, person: Hashable, work_s: float, size: float, now: float) -> float:

@@ -404,6 +404,8 @@ class Connections:
         self.keyring.refresh(if_changed=True)
         for connection in [it for it in self._strangers if now - it.opened_at > limits.login_s]:
             self.drop(connection, "no_login")
+        run_state = self.gateway.run_state
+        self.memory.hold_for(run_state.gap_s - run_state.vitals.step_s)
         if self.memory.refusals != self._refusals:
             self._refusals = self.memory.refusals
             self._short_until = now + 2 * limits.stall_when_short_s

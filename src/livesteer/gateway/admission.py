@@ -95,7 +95,8 @@ class Admission:
             self._best_pace.add(max(expensive_pace - self._best_pace.read(now), 0.0), now)
             if self.scheduler.is_hogged:
                 self._hogged_at = now
-            self.scheduler.earn(self._income.take_s(allowance, now, self._run_state.stuck), expensive_pace)
+            earned_s = self._income.take_s(allowance, now, self._run_state.stuck, self._run_state.gap_s)
+            self.scheduler.earn(earned_s, expensive_pace)
             if self.scheduler.is_short:
                 self._short_at = now
 
@@ -274,7 +275,7 @@ class Admission:
         run_state = self._run_state
         if any([it.is_blocked(now) for it in self._windows]):
             self._blocked_at = now
-        slack_s = 0.0 if run_state.regular else run_state.vitals.step_s  # Memory is freed only at a boundary.
+        slack_s = 0.0 if run_state.regular else run_state.gap_s  # Memory is freed only at a boundary.
         since = now if self.boundary_window.may_catch_up(now, self.lines.size) else self._blocked_at
         if shed := self.lines.shed(now, since, slack_s):
             self.boundary_window.shed_at = now

@@ -75,7 +75,8 @@ class Boarding:
         times = [now + it for it in departures.waits_s]
         if boundary > self._boundary or (boundary == self._boundary and times < self._departures):
             if boundary > self._boundary:
-                self._window.follow(now, self._run_state.vitals.step_s, (departures.attempt, departures.ordinal - 1))
+                stride, last = self._run_state.allowance.answer_steps, (departures.attempt, departures.ordinal - 1)
+                self._window.follow(now, self._run_state.vitals.step_s, last, stride)
             self._boundary = boundary
             self._departures = times
             self._is_frequent = departures.gap_s > 0

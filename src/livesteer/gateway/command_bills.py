@@ -80,7 +80,7 @@ class CommandBills:
         if run_state.dead and self._forgiven != run_state.attempt:  # It earns nothing, so old debts would last.
             self._forgiven = run_state.attempt
             self.scheduler.forgive_prompt_work(self._jobs.values())
-        earned_s = self._income.take_s(allowance, now, run_state.stuck and not run_state.dead)
+        earned_s = self._income.take_s(allowance, now, run_state.stuck and not run_state.dead, run_state.gap_s)
         self.scheduler.earn(earned_s / (1 + allowance.share) * self._part(now), allowance.budget)
 
     def guess(self, command: Command) -> Guess:

@@ -212,8 +212,8 @@ class CommandQueue:
             most: float = _STEPS_OPEN * self._bills.at_one_step(guess.kind)
         else:
             most = _PLANS_SHARE * self._run_state.vitals.step_s / max(job.cost_s, guess.cost_s)
-        # While queries share boundaries, commands gather for as long, and that must hold no ack.
-        gathering = min(self._run_state.allowance.answer_steps, _STEPS_OPEN) if job.timed else 1
+        # A handler waits for two steered boundaries, and that must hold no ack.
+        gathering = min(2 * self._run_state.allowance.answer_steps - 1, _STEPS_OPEN) if job.timed else 1
         room = max(most, _FEW_OPEN * gathering) - self._open_by[caller.user, guess.kind]
         if room <= 0 and self._is_held_up():
             room = (
@@ -228,7 +228,7 @@ class CommandQueue:
         run_state = self._run_state
         if run_state.stuck:
             return run_state.held_up_by_itself
-        return not run_state.is_whole or self._loop.time() > self._moved_at + 2 * stall_s(run_state.vitals.step_s)
+        return not run_state.is_whole or self._loop.time() > self._moved_at + 2 * stall_s(run_state.gap_s)
 
     def _count(self, caller: Caller, request: Request, change: int) -> None:
         if change < 0 or not self._open_by:

@@ -9,19 +9,27 @@ from __future__ import annotations
 
 BYTES_MAX = 64 << 20
 COMMAND_BYTES = 2 << 20  # beside that, for small commands and waits for their outcomes, so that queries crowd none out
+_USUAL_WAIT_S, _TIMES_MAX = 0.6, 4.0
 _LEFT_BYTES, _REQUESTS_PART = 1 << 20, 32
 
 
 class Memory:
     """What all of a gateway's connections share."""
 
-    __slots__ = ("bytes_max", "counted_max", "free", "plenty", "refusals")
+    __slots__ = ("_usual_bytes", "bytes_max", "counted_max", "free", "plenty", "refusals")
 
     def __init__(self, bytes_max: int = BYTES_MAX) -> None:
-        self.bytes_max = self.free = bytes_max
+        self.bytes_max = self.free = self._usual_bytes = bytes_max
         self.counted_max = bytes_max * 5 // 8
         self.plenty = bytes_max // 2  # while so much is free, the rule can refuse nobody
         self.refusals = 0
+
+    def hold_for(self, rested_s: float) -> None:
+        """While the ranks rest for so long between answers, more replies are awaited at once, and the bound grows."""
+        wanted = int(self._usual_bytes * min(1 + rested_s / _USUAL_WAIT_S, _TIMES_MAX))
+        more = max(wanted - self.bytes_max, min(self.plenty - self.free, 0))  # It shrinks only by what is spare.
+        self.bytes_max += more
+        self.free += more
 
 
 class Allowance:

@@ -126,6 +126,11 @@ class RunState:
         return self.stuck and (self.dead or not {"answering", "commanded", "working"} & self._stalls)
 
     @property
+    def gap_s(self) -> float:
+        """The time from one boundary at which the ranks answer to the next."""
+        return self.allowance.answer_steps * self.vitals.step_s
+
+    @property
     def is_idle(self) -> bool:
         """Whether no rank is computing, so that there is no step to slow down."""
         return self.dead or self.vitals.ended or self.vitals.paused or self.held_up_idly

@@ -23,8 +23,8 @@ from livesteer.rank.publishing.publisher import Publisher
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
 _PERIOD_S_MAX = 3.0
-_NEAR_BUDGET, _WORTH_GATHERING = 0.8, 0.25  # These are shares of the budget: of all steering, and of commands.
-_GATHERING_STEPS, _GATHERING_S_MAX = 3, 2.0
+_BALLOTS_MIN = 2  # in a period, however long the cadence
+_INTAKE_MAX = 0.8  # of the commands' time. Gateways price commands by what is left.
 _LANE_TURN_S = 3.0
 
 
@@ -41,7 +41,8 @@ class Accounts:
         self.laps = Laps()
         self.pace = Pace(budget)
         self.due_s = 0.0  # how long the sensor's period is to be
-        self.intake_ballots = 1  # Those that have new entries are at least so many apart.
+        self.ballot_steps = 1  # Ballots are so many steps apart.
+        self.skipped_steps = 0  # So many boundaries follow one that counts a ballot, and have none.
         self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
         self.is_commanded = False  # for the signal of that name
@@ -103,15 +104,21 @@ class Accounts:
             commanded = Spent(commands=reading.spent.commands, meetings=reading.spent.meetings)
             reading = reading._replace(spent=commanded, drift_lost=0.0)
             self.sensor.forget_leads()
+        if not rhythm.regular:  # A longer cadence saves this part, and no refusal would.
+            intake_s = min(reading.intake_s, _INTAKE_MAX * (reading.spent.commands - reading.actions_s))
+            spent = reading.spent._replace(commands=reading.spent.commands - intake_s, intake=intake_s)
+            reading = reading._replace(spent=spent)
         budget = board.unnumbered(-votes[0]) or controller.allowance.budget
         billed = reading._replace(spent=rhythm.batches.billed(reading.spent))
-        controller.settle(billed, budget, rhythm.step_s, rhythm.batches.gap_s)
+        least = rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1)
+        controller.settle(billed, budget, rhythm.step_s, rhythm.batches.gap_s, least)
         blocked = not rhythm.span_steps
         rhythm.settle(reading, controller)
         if blocked != (not rhythm.span_steps):
             self.sensor.forget_drift()
         lag_steps = rhythm.span_steps * (not in_step)
-        ballot_steps = rhythm.skipped_steps + max(lag_steps, 1)
+        self.ballot_steps = ballot_steps = max(rhythm.skipped_steps + max(lag_steps, 1), rhythm.cadence)
+        self.skipped_steps = ballot_steps - max(lag_steps, 1)
         controller.allowance = replace(
             controller.allowance,
             command_rate=rhythm.batches.rate_for_gateways(controller.allowance.command_rate),
@@ -124,23 +131,12 @@ class Accounts:
             thinned_from=controller.orders.thinned_from,
         )
         self.pace = Pace(controller.allowance.budget, rhythm.step_s)
-        self._plan_intake(ballot_steps)
         period_s = self._plan_period(reading)
         # The mean lags far behind steps that have grown much longer, and each period would then take a step too many.
         step_s = reading.elapsed_s / reading.steps if reading.steps else 0.0
         step_s = step_s if step_s > 2 * rhythm.step_s else rhythm.step_s
+        period_s = max(period_s, _BALLOTS_MIN * step_s * ballot_steps * (rhythm.cadence > 1))
         self.due_s = 0.0 if starting else period_s - 1.5 * step_s * ballot_steps
-
-    def _plan_intake(self, ballot_steps: int) -> None:
-        """A boundary with commands costs every rank much the same however many it has, so near the budget they gather.
-
-        That about halves their cost, and so it goes on until twice their cost would fit.
-        """
-        recent, budget, rhythm = self.controller.recent, self.controller.allowance.budget, self.rhythm
-        saved = recent.commands * (self.intake_ballots > 1)
-        is_needed = sum(recent) + saved > _NEAR_BUDGET * budget and recent.commands + saved > _WORTH_GATHERING * budget
-        steps = min(int(_GATHERING_S_MAX / (rhythm.step_s or 1.0)), _GATHERING_STEPS) * is_needed
-        self.intake_ballots = math.ceil(max(steps, rhythm.intake_steps) / ballot_steps)
 
     def _plan_period(self, reading: Reading) -> float:
         if not reading.signals.watched:  # The run has budget to spare, and should change its lane soon if that ends.
@@ -148,7 +144,7 @@ class Accounts:
         # Every rank of a core pays for the settling, so crowded and slow cores have longer periods, except in debt.
         crowding = 1.0 if self.controller.queries.account.owed_s else self.controller.allowance.crowding
         longest_s = min(max(crowding, 2.0) * PERIOD_S, _PERIOD_S_MAX)
-        return min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), longest_s)
+        return min(max(_BALLOTS * self.rhythm.cadence * reading.elapsed_s / reading.ballots, PERIOD_S), longest_s)
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

@@ -11,9 +11,11 @@ They stand only if they have left every rank's proposal as it was, so the dt is 
 Most boundaries have no commands, no declarations to compare and no accounts to show. They only note their step, and
 answer questions or keep a frame if that is due. In `end_step` they go through `end_plainly`, as do those whose commands
 have all passed their vote. Each rank decides that for itself, so it must leave all that the ranks share just as `apply`
-and `publish` would. The other boundaries are *full*. Where steps are too short to pay for a ballot each, some
-boundaries have none. A full one may stand in `apply`, while the run is paused (`pauses.py`). It then votes, applies and
-shows many times.
+and `publish` would. The other boundaries are *full*. A full one may stand in `apply`, while the run is paused
+(`pauses.py`). It then votes, applies and shows many times.
+
+Where steps are too short to pay for a ballot each, some boundaries have none. Nor have the *rests* of a cadence
+(budget/cadence.py), which take in and apply no new entries either. Whatever has a step of its own still runs there.
 
 The sensor times every call. Those with nothing to do are timed by the wall clock alone, which is the cheapest.
 """
@@ -29,6 +31,7 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.budget import clock
+from livesteer.budget.cadence import GAP_S_MAX
 from livesteer.budget.extra_work import ExtraWork
 from livesteer.budget.monitors import MonitorsPace
 from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
@@ -58,6 +61,7 @@ _NONE, _FRESH, _LASTING = Frame
 # Commands run ahead only in steps of so many seconds or more, up to this number, and while the proposals that they need
 # take no more than this share of the step.
 _AHEAD_FROM_S, _AHEAD_MAX, _AHEAD_SHARE = 0.05, 64, 0.005
+_RESTS_S_MAX = 1.2 * GAP_S_MAX  # Rests that have taken so long end, since steps have grown longer.
 _TIMED_STEPS = 8  # The solver's proposal is timed once in so many steps that have no commands.
 _LOOKING_TIMED_STEPS = 7  # The same for its work when nothing is looking. No solver's regrids keep time with this.
 
@@ -70,6 +74,7 @@ class Boundary:
         *("_agreed", "_attempt", "_bindings", "_comm", "_commanding", "_commands", "_duties", "_effects", "_first_s"),
         *("_effects_s", "_is_full", "_ledger", "_may_fall_due", "_objects", "_proposed_words", "_publisher"),
         *("_reduces", "_rhythm", "_sensor", "_settled", "_situation", "_skips", "_untimed", "_voted", "_voter"),
+        *("_rests", "_rests_until_s"),
         *("accounts", "before_paused_frame", "is_terminated", "looking", "presenter"),
     )
 
@@ -119,6 +124,8 @@ class Boundary:
         self._ahead = 0  # The next may have so many commands that run ahead.
         self._asking_s = 0.0, 0.0  # The proposal has taken so long here, the last two times that it was timed.
         self._skips = 0  # So many boundaries come before the next with a ballot.
+        self._rests = False  # True if the cadence is why the next has none. Entries then wait for that ballot too.
+        self._rests_until_s = 0.0  # Steps have grown longer if rests last beyond this time of the sensor's period.
 
         # These spare most boundaries the work of finding that nothing is due.
         self._may_fall_due = True  # True if a frame or commands may fall due even though no ballot brings news.
@@ -137,7 +144,7 @@ class Boundary:
             voter.finish()
             self._decide()
         elif self._skips:
-            return self._agree_without_ballot(value, riders)
+            return self._agree_without_ballot(value, riders, clock.now_s())
         voter.cast(value, step, self._commands.habits, self._objects.changed)
         voter.carrier.reduce(self._untimed, voter.votes, riders)
         value = voter.count(True)
@@ -149,6 +156,7 @@ class Boundary:
         if not self._situation.is_chosen:  # Within `end_step`, the solver can't ask whether anything is looking.
             self._look()
         sensor.add_quick(sensor.left_at)
+        sensor.voting_s += sensor.quick_s
         return value
 
     def tell_looking(self) -> bool:
@@ -168,6 +176,8 @@ class Boundary:
         situation, sensor = self._situation, self._sensor
         situation.is_chosen = True
         self._first_s = 0.0
+        if self._rests and not self._commands.needs_riders:
+            return self._rest(proposal, last, began)
         waiting = self._count_waiting() if self._voter.ballot.frontier > self._ledger.applied else 0
         sensor.add_quick(began)
         forcing = self._force_early() if self._commanding and self._commands.is_forced else []
@@ -182,7 +192,8 @@ class Boundary:
         began = clock.now_s()
         words = proposal.words_of(given) if is_final else [0.0] * (self._proposed_words or 0)
         self._proposed_words = proposal.width = len(words)
-        if is_final and self._ahead and len(votes) == waiting < COMMANDS_MAX and self._voter.take_in():
+        may_run_ahead = is_final and self._ahead and not self._rests
+        if may_run_ahead and len(votes) == waiting < COMMANDS_MAX and self._voter.take_in():
             votes += self._run_ahead(proposal, words)
         riders = [*words, *votes, *[STOPPED] * (waiting + self._ahead - len(votes)), *forcing, -min(self._asking_s)]
         sensor.add_quick(began)
@@ -191,10 +202,8 @@ class Boundary:
         proposal.least = riders[: proposal.width] if is_final else None
         if votes or forcing:
             self._count_first(proposal, riders[proposal.width : -1], bool(forcing))
-        step_s = self._rhythm.step_s
-        self._ahead = (
-            min(int(_AHEAD_SHARE * step_s / (1e-9 - riders[-1])), _AHEAD_MAX) if step_s >= _AHEAD_FROM_S else 0
-        )
+        gap_s = self._rhythm.step_s * self._rhythm.cadence
+        self._ahead = min(int(_AHEAD_SHARE * gap_s / (1e-9 - riders[-1])), _AHEAD_MAX) if gap_s >= _AHEAD_FROM_S else 0
         return is_last
 
     def end_plainly(self, step: int, time: float) -> frozenset[str] | None:
@@ -257,7 +266,7 @@ class Boundary:
         if not situation.is_chosen:
             self._proposed_words = None
         presenter.is_deferring = looking.is_reopened and self._keeps_its_word()
-        alone = not (self._agreed or self._skips) and self._vote_alone(step)
+        may_start = not self._agreed and (self._skips > 0 or self._vote_alone(step))  # a ballot that has a span
         began = clock.now_s()
         looked = looking.work.end() if looking.has_asked else (0.0, 0.0)
         self._count_step()
@@ -273,7 +282,7 @@ class Boundary:
         self._sensor.add_quick(began)
         effects = self._work(step, time) if self._is_full else NOTHING
         situation.is_chosen = False
-        if alone and not self._skips:
+        if may_start and not self._skips:
             self._voter.start_next(step)
         return effects
 
@@ -296,7 +305,7 @@ class Boundary:
                 return False
         self.presenter.is_deferring = False
         self._voter.parted = True
-        self._skips = 0
+        self._skips, self._rests = 0, False
         if self._attempt:
             self._voter.align()
             self.presenter.keeping = _LASTING
@@ -380,7 +389,9 @@ class Boundary:
             self._skips -= 1
             self.presenter.words[BALLOTS] += 1
         elif self._voted:
-            self._skips = self._rhythm.skipped_steps
+            self._skips = self.accounts.skipped_steps
+            self._rests_until_s = self._sensor.elapsed_s + _RESTS_S_MAX
+        self._rests = self._skips > 0 and self._rhythm.cadence > 1
         self._sensor.steps += 1
         self._situation.steps += 1
         self._reduces = self._agreed
@@ -409,27 +420,51 @@ class Boundary:
             voter.finish()
         riders = 0
         if self._proposed_words is not None:
-            riders = self._proposed_words + self._count_waiting() + self._ahead + 2 * self._commands.is_forced + 1
+            riders = self._proposed_words
+            if not self._rests or self._commands.needs_riders:
+                riders += self._count_waiting() + self._ahead + 2 * self._commands.is_forced + 1
         alone = not (self._reduces or voter.under_way)
         return voter.part(vote, self._reduces and self._skips > 0, alone, riders, value)
 
     def _count_waiting(self) -> int:
         """How many words the reduction of `end_step` has for entries."""
+        if self._rests and not self._commands.is_repeating:
+            return 0
         return min(max(self._voter.ballot.frontier - self._ledger.applied, 0), COMMANDS_MAX)
 
-    def _agree_without_ballot(self, value: float, riders: list[float] | None) -> float:
-        began = clock.now_s()
-        votes = self._voter.cast_short(value, began)
+    def _rest(self, proposal: Proposal, last: bool, began: float) -> bool:
+        """All of `vote_first` that a rest needs."""
         self._sensor.add_quick(began)
-        self._voter.short_carrier.reduce(self._untimed, votes, riders)
+        given = proposal.function()
         began = clock.now_s()
-        value, overdue = self._voter.count_short()
-        if overdue:  # Steps have grown longer, so the last frame is no longer fresh.
-            self._skips = 0
+        words = proposal.words_of(given)
+        self._proposed_words = proposal.width = len(words)
+        self._agreed = True
+        is_last = self._agree_without_ballot(-float(last), words, began) < 0
+        self.looking.is_reopened = False
+        proposal.least = words
+        return is_last
+
+    def _agree_without_ballot(self, value: float, riders: list[float] | None, began: float) -> float:
+        voter, sensor = self._voter, self._sensor
+        if self._rhythm.skipped_steps:  # Steps are too short to be timed one by one.
+            votes = voter.cast_short(value, began)
+            sensor.add_quick(began)
+            voter.short_carrier.reduce(self._untimed, votes, riders)
+            began = clock.now_s()
+            value, overdue = voter.count_short()
+        else:
+            voter.cast_rest(value, began)
+            voter.rest_carrier.reduce(self._untimed, voter.rest_votes, riders)
+            value = voter.count_rest()
+            began, overdue = sensor.left_at, sensor.elapsed_s > self._rests_until_s
+        if overdue:  # Steps have grown longer, so the last frame is no longer fresh, and requests have waited enough.
+            self._skips, self._rests = 0, False
             due = self._situation.due
             due.frame = due.frame or (_FRESH if self._rhythm.regular else _NONE)
-        self._look()
-        self._sensor.add_quick(began)
+        if not self._situation.is_chosen:
+            self._look()
+        sensor.add_quick(began)
         return value
 
     def _vote_alone(self, step: int) -> bool:
@@ -643,6 +678,8 @@ class Boundary:
             situation.commanded_at = situation.steps
             situation.unfinished = situation.unfinished + 1 if last > self._ledger.applied else 0
             self.accounts.has_backlog = situation.unfinished > 1
+        if self._rests and not presenter.is_deferring:  # What the batch has left over waits for the next ballot.
+            situation.due.last = min(situation.due.last, self._ledger.applied)
         self._commanding = self._has_commands()
         self.accounts.commands_step = commands.step  # With no `agree`, the next ballot is cast before `publish`.
         self.accounts.actions_s = commands.actions_s

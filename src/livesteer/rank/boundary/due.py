@@ -46,7 +46,7 @@ class Situation(Struct, gc=False):
 
 def are_answers_due(situation: Situation, rhythm: Rhythm) -> bool:
     """All of `decide` that is needed while there are only questions."""
-    return situation.steps - situation.answered_at + 1 >= rhythm.answer_steps
+    return situation.steps - situation.answered_at + 1 >= rhythm.fetch_steps
 
 
 def is_frame_due(situation: Situation, rhythm: Rhythm) -> bool:

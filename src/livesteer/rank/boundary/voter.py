@@ -20,7 +20,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer._native import BALLOT_WORDS, Votes
+from livesteer._native import BALLOT_WORDS, REST_WORDS, Votes
 from livesteer.budget import clock
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S
 from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
@@ -75,7 +75,18 @@ class Voter(Votes):
     __slots__ = (
         *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger", "_likeness"),
         *("_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
-        *("_start", "_intake_at", "_met_at", "_noted", "_steps_left", "_take_at", "_words", "_writer"),
+        *(
+            "_start",
+            "rest_carrier",
+            "rest_votes",
+            "_met_at",
+            "_noted",
+            "_steps_left",
+            "_take_at",
+            "_overdue_s",
+            "_words",
+            "_writer",
+        ),
         *("ballot", "carrier", "compare_due", "parted", "settled", "short_carrier", "under_way", "votes"),
     )
 
@@ -124,11 +135,14 @@ class Voter(Votes):
         self._words: Any = self.votes.data
         self._news: Any = self._words[news_at:].cast("B")
         self.short_carrier = Carrier(_OVERDUE + 1)
+        self.rest_carrier = Carrier(REST_WORDS)
+        self.rest_votes = self.rest_carrier.words[:REST_WORDS]
         self._short_votes = self.short_carrier.words[: _OVERDUE + 1]
         self._short: Any = self._short_votes.data
         self._cast_have = self._batches = -1  # That copy was made with these values.
-        self._relayed_at = self._intake_at = 0  # So many ballots had been cast at the last relay, and new entries.
+        self._relayed_at = 0  # So many ballots had been cast at the last relay.
         self._take_at = 0.0
+        self._overdue_s = FRESH_S
 
         # For a solver with no reduction.
         self.under_way = False  # True while a ballot has been cast and not counted.
@@ -162,7 +176,7 @@ class Voter(Votes):
         if node:
             shared = [node.ints[CALLS:], node.ints[WARY:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
             shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
-        self.watch(self._sensor, (self._words, *own, *shared))
+        self.watch(self._sensor, (self._words, self.rest_votes.data, *own, *shared))
 
     def take_in(self) -> bool:
         """Take the entries that the agent has staged. True if this rank then holds any beyond the frontier."""
@@ -185,7 +199,7 @@ class Voter(Votes):
     def cast_short(self, value: float, now: float) -> np.ndarray:
         """For a reduction with no ballot: the value, and whether a ballot is overdue since steps have grown longer."""
         self._short[_VALUE] = value if value == value else -inf
-        self._short[_OVERDUE] = -(now > self._sensor.cast_at + FRESH_S)
+        self._short[_OVERDUE] = -(now > self._sensor.cast_at + self._overdue_s)
         return self._short_votes
 
     def count_short(self) -> tuple[float, bool]:
@@ -270,7 +284,10 @@ class Voter(Votes):
         Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`, and would
         have had so many `riders`.
         """
-        votes = np.full(len(self._short_votes if short else self.votes) + riders, inf)
+        is_brief = self._accounts.rhythm.skipped_steps > 0
+        votes = np.full(
+            len(self.votes if not short else self._short_votes if is_brief else self.rest_votes) + riders, inf
+        )
         votes[: _ENDING_MOST + 1] = value, vote, -vote
         if alone and self._start and self._accounts.rhythm.span_steps:
             self._start(votes).Wait()
@@ -283,6 +300,9 @@ class Voter(Votes):
     def _refuse_parting(self, least: float, most: float) -> None:
         self.parted = True
         raise parting.refusal(least, most)
+
+    def _refuse_rest(self) -> None:
+        self._refuse_parting(self.rest_votes[_ENDING], -self.rest_votes[_ENDING_MOST])
 
     def _refuse(self) -> None:
         """The ranks differ in something that they must share."""
@@ -332,10 +352,7 @@ class Voter(Votes):
             if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
                 with self._sensor.aside(UPKEEP):
                     self._likeness.compare(self._parameters())
-        highest = self.ballot.highest
         lacking = commanded and self.ballot.count(self._words[-Ballot.WIDTH :])
-        if self.ballot.highest > highest:
-            self._intake_at = self._reductions
         self._news[:] = self._copy
         if lacking and self._may_relay():
             self._relayed_at = self._reductions
@@ -348,6 +365,7 @@ class Voter(Votes):
             self.follow_ledger()
         if self.settled:
             self._due_s = self._accounts.due_s
+            self._overdue_s = FRESH_S + 2 * (self._accounts.rhythm.cadence - 1) * self._accounts.rhythm.step_s
             self._follow_step_time(self._accounts.rhythm.step_s)
             if self._writer:
                 self._writer.floats[WORK_S] = self._sensor.work_s(in_step or not self._accounts.rhythm.span_steps)
@@ -360,13 +378,11 @@ class Voter(Votes):
 
     def _may_relay(self) -> bool:
         """A relay takes two collectives, so while commands are over their rate each waits for more entries."""
-        rhythm = self._accounts.rhythm
-        ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + 1)
-        return rhythm.command_steps == 1 or (self._reductions - self._relayed_at) * ballots_apart_s >= PERIOD_S
+        since_s = (self._reductions - self._relayed_at) * self._ballots_apart_s()
+        return self._accounts.rhythm.command_steps == 1 or since_s >= PERIOD_S
 
     def _ballots_apart_s(self) -> float:
-        rhythm = self._accounts.rhythm
-        return rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps, 1))
+        return self._accounts.rhythm.step_s * self._accounts.ballot_steps
 
     def _parameters(self) -> list[Parameters]:
         return [it for it in self._objects.own.values() if isinstance(it, Parameters)]
@@ -382,9 +398,6 @@ class Voter(Votes):
 
     def _take_staged(self) -> None:
         if not self._writer or self._ledger.full or (now := clock.now_s()) < self._take_at:
-            return
-        is_gathering = self._reductions + 1 - self._intake_at < self._accounts.intake_ballots
-        if is_gathering and self.ballot.highest <= self._ledger.have:  # A rank that lags would cause a relay.
             return
         box = self._writer.mailbox
         self._sensor.begin()

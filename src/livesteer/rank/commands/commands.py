@@ -106,6 +106,7 @@ from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
 _PACE_SLACK = 1.25  # Steps may have become so much quicker since a gateway found room for a monitor.
+_WARMING_S = 5e-4  # Up to so much of a boundary's first write is the time to run its code with cold caches.
 _NO_ROOM = "other tracks, records and alarms have left the budget no room for it"  # Logs hold these very words.
 
 
@@ -232,6 +233,16 @@ class Commands:
         return bool(self._plans.running)
 
     @property
+    def is_repeating(self) -> bool:
+        """Whether entries are to run at steps that an earlier attempt or a branch has fixed."""
+        return bool(self._repeats.steps or self._out_of_turn.waiting)
+
+    @property
+    def needs_riders(self) -> bool:
+        """Whether `end_step` has work for its reduction even at a rest. It is the same on all ranks."""
+        return bool(self._plans.running or self._repeats.steps or self._out_of_turn.waiting)
+
+    @property
     def is_ending(self) -> bool:
         return self.phase >= LAST
 
@@ -350,6 +361,8 @@ class Commands:
         self.changes += 1
         self._note_passed()
         self.note_cost(batch_s)
+        if self._fates.unwritten:
+            self._uncounted.sensor.receipted_s -= min(self._fates.unwritten[0].cost_s, _WARMING_S)
         self.add_cost(aftermath_s)
         self._fates.write(self.timeline.time)
         return self.take_effects()
@@ -414,10 +427,12 @@ class Commands:
         if (total_s := sum([it.cost_s for it in self._fates.unwritten])) > batch_s:
             for receipt in self._fates.unwritten:
                 receipt.cost_s *= batch_s / total_s
+        self._uncounted.sensor.receipted_s += min(total_s, batch_s)
 
     def add_cost(self, aftermath_s: float) -> None:
         """Share among this boundary's receipts what the solver has spent because of them."""
         aftermath_s, self.saves.due_s = aftermath_s + self.saves.due_s, 0.0
+        self._uncounted.sensor.receipted_s += aftermath_s
         for receipt in self._fates.unwritten if aftermath_s else ():
             receipt.cost_s += aftermath_s / len(self._fates.unwritten)
 
