@@ -123,8 +123,8 @@ class Driver:
         plan = Plan.fitted(load.seed, load.warm_up_s + load.duration_s, step_s, turn_s)
         planted_s = (kind == "planted") * PLANTED_SHARE * step_s / self.ranks_per_core
         fetch_s = (kind == "fetch") * FETCH_SHARE * step_s
-        # A query that just misses a turn's last boundary waits through a bare turn, and gateways' clocks don't stop.
-        load = msgspec.structs.replace(load, timeout_s=load.timeout_s + (plan.length + 1) * step_s)
+        # Gateways' clocks don't stop in bare turns, which take half of the time and one turn more of a query's wait.
+        load = msgspec.structs.replace(load, timeout_s=2 * load.timeout_s + (plan.length + 1) * step_s)
         plan = plan._replace(control=kind in CONTROLS, planted_s=planted_s, fetch_s=fetch_s)
 
         def begin() -> None:
