@@ -61,6 +61,15 @@ So on Wide a cadence of three saves about a third. A rest costs about as much as
 On one machine, `bench apart --work 1 --collective-ms 20 --nodes 6 --node-cores 1 --slow-node 2.5` served 13% with no cadence and 19% with the first rules. The acks' p99 fell from 16.6 s to 0.1 s.
 The machine was busy with other work, and six nodes each answer so much that the marginal cost alone passes the budget. So that rehearsal says little about Wide.
 
+Two known failures were run once each, and neither was cured.
+
+| Case | No cadence | The final rules |
+|---|---|---|
+| Four commands a second, with three calls and reductions of 20 ms | 135 of 140 applied, adding 9.2% with a status of 4.2 | 128, adding 9.3% with a status of 3.9 |
+| A light load on four ranks, with writes to the whole mesh | 31 replies and 2.6 acks a second | 25 and 2.9 |
+
+In the first the status is under the budget, so nothing calls for a cadence. We did not trace the second.
+
 ## Wrong guesses
 
 - **That nearly all of the cost is fixed.** Each command costs every rank about 150 µs even if it misses that rank, and each query has to be looked at. A write that misses already takes a short way, and the rest is spread over decoding, hashes and receipts.
