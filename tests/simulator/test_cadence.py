@@ -2,6 +2,7 @@
 
 from contextlib import contextmanager
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
 
@@ -50,7 +51,7 @@ def test_a_load_whose_fixed_cost_is_twice_the_budget_is_all_served_within_it_at_
         settled += cadences(world, 1)
     assert queries.served == commands.served == 1 and commands.percentile(1) < ACK_S
     assert 0.6 * BUDGET < stretch.added < 0.93 * BUDGET and stretch.shown == pytest.approx(stretch.added, abs=0.005)
-    assert 1 < min(settled) and sum([a != b for a, b in zip(settled, settled[1:], strict=False)]) <= 1
+    assert min(settled) > 1 and sum([a != b for a, b in pairwise(settled)]) <= 1
 
 
 def test_every_step_is_steered_again_soon_after_there_is_room():
