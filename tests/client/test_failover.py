@@ -382,6 +382,18 @@ async def test_a_forgotten_client_does_not_repeat_a_command_that_may_be_logged(o
     assert await logged(one) == [1, 2]
 
 
+async def test_a_command_first_sent_after_a_restore_is_not_left_in_doubt_by_a_repeat(one):
+    async with connect(one) as run:
+        await run["water"].add("level", 1.0)
+        await one.gateway.log.begin_epoch(1)
+        one.cables[0].cut()
+        await run.status()
+        setbacks = iter([True])
+        refuse_submits(one.gateway, Unavailable("not yet"), lambda request: next(setbacks, False))
+        assert (await run["water"].add("level", 2.0)).index == 2
+    assert await logged(one) == [1, 2]
+
+
 async def test_a_resend_ignores_later_changes_to_the_arguments(one):
     async with connect(one) as run:
         one.cables[0].up.clear()

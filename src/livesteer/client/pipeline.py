@@ -13,6 +13,7 @@ whichever gateways the copies pass through, and this file only has to see that e
   Its number is then never filled, which also dooms all copies of its successors: they start afresh under a new name.
 - The log remembers a bounded number of clients. One that it has forgotten takes a new name too, and carries over
   only commands that can't have been logged under the old one.
+- A restored log can't vouch for names from before the restore. So a client that hears of one takes a new name unasked.
 """
 
 from __future__ import annotations
@@ -80,7 +81,7 @@ class Pipeline:
         self._copies: dict[int, PendingCommand] = {}
         self._waiting_bytes = self._flight_bytes = 0
         self._name = ""
-        self._born = 0
+        self._named_by: api.Session | None = None  # This was the newest welcome when the name was taken.
         self._seq = 0
         self._acked = (0, "")  # This is the highest index that has been acked, with its proof.
         self._outdated: api.Session | None = None  # This welcome's position is too old for a new name.
@@ -227,17 +228,17 @@ class Pipeline:
         return lately and order.deadline < max(now, self._calm_at) + ANSWER_S
 
     def _launch(self, order: PendingCommand, link: Link) -> None:
-        submit = order.submit
-        if not self._name:
-            assert self._gateways.welcome is not None
+        submit, welcome = order.submit, self._gateways.welcome
+        assert welcome is not None
+        if not (self._name and self._named_by and (self._flight or self._named_by.lineage == welcome.lineage)):
             self._name = self._random.randbytes(12).hex()
-            self._born = self._gateways.welcome.position
+            self._named_by = welcome
             self._seq = 0
         if not self._flight:
             self._progress_at = self._loop.time()
         self._seq += 1
         submit.client = self._name
-        submit.born = self._born
+        submit.born = self._named_by.position
         submit.seq = self._seq
         self._flight.append(order)
         self._flight_bytes += order.size
