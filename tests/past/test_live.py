@@ -147,5 +147,6 @@ def _read_after_restoring(tmp_path, name, last_step):
     with deployment(home) as site:
         site.init("--resume", "--from", tmp_path / name, *["--accept-loss"] * (name == "live"))
         site.role("gateway")
+        wait_until(lambda: "serving clients" in site.output("gateway"), 120.0)
         with livesteer.connect(site.folder, timeout=3) as run:
             return run.series("quay", until_step=last_step, timeout=60)
