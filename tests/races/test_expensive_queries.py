@@ -158,6 +158,28 @@ def test_a_query_for_a_boundary_that_never_comes_is_answered_from_the_kept_step(
         thaw()
 
 
+@pytest.mark.parametrize("has_seen_more", [False, True])
+def test_a_query_that_only_some_ranks_answer_before_a_hang_goes_to_the_kept_step_if_that_will_do(boot, has_seen_more):
+    world = boot(lane="boundary")
+    world.run(2)
+    user = world.user("ann").ready()
+    step = answered(world, (user if has_seen_more else world.user("bob").ready()).ask("sum")).reply.step
+    answer, thaws = lane.Lane.answer, []
+
+    def hang_another(*args, **named):
+        if not thaws:
+            thaws.append(world.freeze("rank1"))
+        return answer(*args, **named)
+
+    with patch.object(lane.Lane, "answer", hang_another):
+        asked = answered(world, user.ask("sum", timeout_s=8.0))
+    if has_seen_more:
+        assert not asked.reply.complete and asked.reply.step > step
+    else:
+        assert asked.reply.complete and asked.reply.step <= step and asked.finished < asked.began + 3
+    thaws[0]()
+
+
 def test_a_view_that_has_run_for_long_keeps_its_frame_for_as_long_as_its_agent_may_be_silent(boot):
     world, jobs = boot(nodes=1, ranks=1, stations=1), []
     user = world.user("ann").ready()

@@ -167,13 +167,17 @@ class Flights:
         """Start again those that were sent to an earlier attempt, and perhaps those for a boundary that won't come.
 
         If it is the answering that holds the ranks up, its work is waited for, but keeps nobody from the kept frames.
+        A query that some ranks answered before the run hung gives their answers up only if a kept frame will do.
         """
         for flight in list(self.open):
             tally = flight.tally
             if tally and (tally.attempt != self._run_state.attempt or not (attempts_only or tally.mark)):
                 self._start_again(flight)
-            elif tally and tally.serial < 0 and flight.state is SENT and self._run_state.stuck:
-                self._strand(flight, flight.reserved_bytes)
+            elif tally and tally.serial < 0 and self._run_state.stuck:
+                if not attempts_only and self._lanes.choose(flight, self._clock()):
+                    self._start_again(flight)
+                elif flight.state is SENT:
+                    self._strand(flight, flight.reserved_bytes)
 
     def sweep(self, now: float) -> None:
         if self._run_state.stuck:
