@@ -129,6 +129,8 @@ Each bug's page in the journal has the details. Most of these were not timed by 
 
 ### 0.3.0
 
+- If a run hangs when only some ranks have answered a query, the kept step answers it. It used to wait for its timeout, and come back incomplete.
+- A client that has heard of a restore takes a new name at once, so a failover no longer leaves its next command in doubt.
 - `looking or last` keeps the last step, if the solver sets the same layouts and fields whenever it looks. Otherwise it still gets a warning, and no last step. `last or looking` always works.
 - A failed call leaves a C++ callback by an exception, so destructors run. A `noexcept` callback is left without them, as before.
 - A write keeps a JAX array's sharding and kind of memory. An edit and `close()` no longer change the pages behind a lent or shared array, so it may be registered with MPI or a GPU.
