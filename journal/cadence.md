@@ -83,6 +83,7 @@ A load's first moments also used to count as proof that it fitted, so some flood
 ## What is left
 
 - The full-size run misses both musts on busy hosts. With k at its limit and queries at their floor, nothing more is shed, and the status passed 10.
+- In all four phases on Wide, the load's user owed 93 to 1,430 s for expensive work. By reading, a query's cost is the greatest of any rank's, and one reading over 20 ms is billed at the background rate, which makes it about 30 s of debt. We did not confirm that.
 - A rest still runs 16 Python functions, and costs a rank about 0.13 ms more than a bare step.
 - A subscription's answers are at least k steps apart, but need not fall on the steered steps. So they can pay the fixed cost a second time.
 - While agents answer from frames, every step is steered, and commands no longer gather there.
