@@ -10,6 +10,7 @@ from livesteer.agent.processes import rank_state
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.staging import Stager
 from livesteer.frames import control
+from livesteer.frames.board import PASSED
 from livesteer.model.catalogue import Catalogue
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
@@ -90,8 +91,16 @@ class Reporter:
             catalogue = frames.declared()
         if (roster := (placed, self.stall, self._problem, self._dead, catalogue)) != self._roster:
             self._roster = roster
+            board = self._ranks.board
+            is_unsaid = self.stall not in ("", "dead") and not state.regular_from
             member = tree.Member(
-                self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem, dead=self._dead
+                self._node,
+                frames.ranks,
+                self.bulk_address,
+                stall=self.stall,
+                problem=self._problem,
+                dead=self._dead,
+                stands_at=board.ints[PASSED] - 1 if board and is_unsaid else -1,
             )
             uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
         receipts = self.receipts.take()

@@ -238,4 +238,4 @@ class Station:
 
 
 def _without_stalls(roster: tree.Roster) -> tree.Roster:
-    return replace(roster, members=[replace(it, stall="") if it.stall else it for it in roster.members])
+    return replace(roster, members=[replace(it, stall="", stands_at=-1) if it.stall else it for it in roster.members])

@@ -121,6 +121,7 @@ class Member(Struct, frozen=True, array_like=True):
     serial: int = 0  # Unless the agent is ok, this is the last frame that was heard from it.
     problem: str = ""  # Its ranks want clients to be told this.
     dead: tuple[Death, ...] = ()
+    stands_at: int = -1  # While they stall with no fresh frames to say so, its ranks have come to this step.
 
 
 class Roster(Message):
