@@ -282,7 +282,8 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 
 ## Checks and reviews
 
-- [The last check](last-check.md)
+- [The last check: two campaigns of faults, and what failed](last-check.md)
+- [The check of d755492b](last-check-d755492b.md)
 - [Review of the one account, and of the tests that changed with it](review-one-account.md)
 - [A review of the budget's changed tests](budget-tests-reviewed.md)
 - [Are the tests that changed beside the watchdog as strict?](review-of-tests-beside-the-watchdog.md)

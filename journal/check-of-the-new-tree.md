@@ -62,7 +62,7 @@ When the ranks answer, a rank's death makes nearly every Python subscription rai
 | 0cfbe487 | `abacus-timers` 473036 | 16 | 1,501 | 1 |
 | 31e78479 | `abacus-timers` 943300, 538342, 473037 and 716300, at the default budget | 64 | 13,098 | 1 |
 
-The two seeds that [the last check](last-check.md) didn't trace passed, so their causes are still unknown. Seed 473036 failed by bug 582.
+The two seeds that [the check before](last-check-d755492b.md) didn't trace passed, so their causes are still unknown. Seed 473036 failed by bug 582.
 
 Seed 943300 left 2,562 WebSocket commands unsettled. Its clients sent 34 commands a second, and 3.5 were logged. Each WebSocket client had 1 to 6 logged, each Python client 14 to 24, and each HTTP client 30 to 48. So beside the overload there is unfairness.
 One guess was that a command which the log turns back as out of order still costs its connection a turn. It does, and `experiments/turns_only_when_logged.patch` ends that.

@@ -1,118 +1,120 @@
 # The last check
 
-A model that wrote none of the product wrote `python -m experiments.final_check`, with its own solver, clients and judge. It takes about four minutes on five cores, draws a fresh seed, and exits with 1 on a violation.
-**No answer was wrong, no acked command was lost, repeated or reordered, and no run hung.** It found [one stray traceback, and one way to be slow](#findings).
+Two models that wrote none of the product made this check. The first ran it on e73718b6 and the commits just after, and the second repeated it with new seeds on ffc0edf2, which has [the cadence](cadence.md). No person reviewed it.
 
-Three runs go at once. Each has three gateways with etcd, two stations and three nodes in network namespaces, and four busy clients.
-The solver is in mpi4py, with 70 ms steps. Its patches split and move, its triangles are refined on some ranks only, and now and then a rank forgets its ghost flags. Each restart is by `livesteer tend`, on another number of ranks from 3 to 5.
-The runs are an **ordinary** one, a **lending** one, and a **drifting** one that never calls `agree`. In the table below, the last two had a budget of 50%. [All now have the default](review-restored.md).
+**No answer was wrong, and no acked command was lost, repeated or reordered. The 5% did not hold in overload.** Of the 68 trials of `python -m faults`, 15 failed the first time. The second time 5 failed, all on service. One `set` also [ended another user's forcing](#the-kits-failed-runs), in a way that was already known.
 
-There are 28 kinds of fault. Roles are killed or frozen, singly and all together. Hosts are cut off, links are cut one way, and a link between log members stays cut while all three are killed.
-A gateway returns with an old or an empty disk, each kind of host is lost and replaced, and ranks are killed or frozen.
-Each run then has a fault during a pause, a crash with a restore from a backup, a resume from a checkpoint that only some ranks took, a clean end, and a branch.
+Everything ran on one shared machine of 32 cores, at the default budget. Commits after ffc0edf2 were not checked in this way. [The check before](last-check-d755492b.md) had another judge.
 
-| Product | Seed | Faults | Acked commands | Replies | Result |
-|---|---|---|---|---|---|
-| Soon after bd9277d3 | 690889 | 69 | 1,400 | 33,824 | Sound, once the judge was corrected |
-| ffd57851 | 929294 | 71 | 1,566 | 33,230 | One traceback |
-| d8e16608 | 332012 | 80 | 1,579 | 33,612 | Sound |
-| 77a1c30b, with `LIVESTEER_LANE=both` | 662412 | 79 | 1,487 | 27,230 | Sound |
-| c13bbcaa | 207360 | 81 | 1,587 | 35,872 | Sound, once the judge was corrected again |
-| d755492b | 618422 | 83 | 1,609 | 33,990 | Sound |
+## The promises
 
-## What is promised, and how it is checked
+A kit of its own checked these, with its own solver, ten asyncio clients, two HTTP clients, and one or three gateways. Its model knows only what the clients sent and the final history. The kit is not in the repository, so only the trials further down can be repeated from here.
+Its faults were kills, freezes, cuts, lost nodes, crashes of ranks, ends with a resume, and full, old and empty disks.
+The first check had 14 runs, on e73718b6, 88647810 and d6cecd3f, with 334 faults and 6,815 acks. The repeat had 7 runs, with 148 faults and 4,441 acks. The table gives the numbers of checks.
 
-After each sound run, 32 violations are planted one at a time in a copy of its record. The judge must find each under the right promise, and has every time.
+| Promise | How it was checked | First | Repeat | Result |
+|---|---|---|---|---|
+| A reply is of one step | Each value against the model at its step and index; gathers too | 18,649; 413 | 10,457; 225 | Held |
+| A missing piece is named | There is no mask or gap unless it was asked for and named | 18,852 | 10,457 | Held |
+| `query_all` is of one step | The attempt, step and index of its replies | 13,917 | 7,868 | Held |
+| An acked command is logged once | Each ack, HTTP repeats included, against the final history | 6,815 | 4,441 | Held |
+| It applies once, to all pieces, at one step | The solver's whole state at each step; each outcome | 15,848; 5,294 | 5,714; 3,474 | Held |
+| One client's commands apply in order | The order of calls against indices | 6,575 | 4,268 | Held |
+| The simulation never waits | No step takes over 1.5 s while steering fails | 16,226 | 6,111 | Held, but for one of 2.9 s when the whole machine stalled |
+| Steering adds at most 5% | Step time against bare runs; the status | 2; 14 runs | 1; 7 runs | [**Missed**](#the-5) |
+| A refused or withdrawn command never applies | The history lacks it | 10,299 | 4,502 | Held |
+| A told outcome and the history never change | Each against the final history | 6,033; 20,233 | 3,877; 7,217 | Held |
+| A client sees its commands, never goes back, and writes after what it saw | Each client's timeline | 12,301; 12,538; 5,291 | 7,027; 7,144; 3,533 | Held |
+| Subscriptions go forward and count skips | Successive updates | 1,636 | 1,226 | Held |
+| Schedules act at their moment; cancels; forcings | The model | 297; 255; 184 | 205; 181; 137 | Held |
+| `end_step` reduces after the step's writes | The reduced value against the model | 14,938 | 5,003 | Held |
+| Each rank gets each request once, in order | Each rank's own file | 1,153 | 802 | Held |
+| A replay repeats the run | The state at each step | 16,619 | 7,023 | Held |
+| Records are true, keep what they showed, and list gaps | Each row, and the steps that were due | 13,713; 11,452; 410 | 14,378; 8,330; 317 | Held. They kept 70% of due steps, and then 95% |
+| Tracks are true; alarms fire once, at the first step | Every sample; the step, value and action | 828; 24 | 271; 21 | Held |
+| `based_on` lets no overlap through, and loses no update | The manual's footprints; a counter that all clients raise | 663; 296 | 507; 226 | Held |
+| A conflict is true, and names the first writes | The same footprints | 2,428 | 1,873 | Held, with [two that the kit flagged](#the-kits-failed-runs) |
+| Only `override` ends another user's forcing | The model | Counted with owners | 117 | **Failed once** |
+| The history's filters, `active` and owners are true | The final history | 911; 4,395; 332 | 500; 2,788; 241 | Held |
+| A save is listed; a branch with no change is the run, and stands at its end | The model | 46; 513; 12 | 21; 300; 6 | Held |
+| A kept map is the newest that is due; a backup opens | Its samples; the history and series | 336; 60 | 97; 33 | Held |
 
-| Promise | What the judge compares | Planted |
-|---|---|---|
-| A reply or a gather is of one step, or names what it lacks | Every value, expressions included, against a model. A mask may cover only the cells of ranks that are named. A sum over doubled cells is right or refused | 4 |
-| An acked command is logged once, and a refused or withdrawn one never | What was sent, and each outcome that was told, against the history after the restore | 4 |
-| It applies once, to all of its target, at one step, and a schedule at its own | Each rank's sums at each step of each attempt, against commands that don't commute | 3 |
-| One client's commands apply in order | The order of the calls against the log's | 1 |
-| A client sees its confirmed commands and never goes back. No command applies before a step that its sender saw | Each client's timeline | 2 |
-| A subscription goes on until the run ends | The order of its updates, and the last one's step | 2 |
-| A parameter follows its series | Its value on each rank at each step | 1 |
-| A track is the same to the bit after a resume, or says what it lacks | Every sample of `max`, `first` and `duration`. No more steps may be lacking than it admits, and no share may be lost if all ranks saved one. It must be the newest track of its name, by its order's index | 6 |
-| A record lists its gaps, and keeps what it has shown | Every row, and the last series against all earlier ones | 3 |
-| An alarm fires once, at the first step beyond its limit | Its step, value and action, with a fault just as it falls due | 2 |
-| A pause stands, and `advance` takes so many steps | The steps of a reply and of a command | 1 |
-| A branch is the run without the skipped command | Its fields and tracks against the model | 1 |
-| The simulation never waits | No step takes 1.5 s, though steering is frozen for 3 s | 1 |
-| Faults cost only time, and restarts need no person | Every gateway is well within 40 s, and no sound request is refused for good | 1 |
+Twenty kinds of lie were planted in each record. In the first check the kit saw 266, had no place for 9 and missed 5, which it saw after it was corrected. In the repeat it saw 138, had no place for 2 and missed none.
 
-**Not checked:** the 5%, recovery times, power cuts, HTTP and WebSocket, points, vertex fields, nested meshes, spares that `tend` calls in, and more than three nodes.
-An ordinary run's tracks missed up to three quarters of their steps on these crowded cores, and said so. So the exact comparisons after a resume are mostly from the other two runs.
+### The kit's failed runs
 
-## Findings
+The first check flagged seven runs, and none showed an error of the product. The kit lacked several of the manual's rules, such as refusals for an ended run or a full disk. It was corrected, and nobody else reviewed those corrections.
+Three of those records stay flagged. One had too little time to catch up after a resume, one had the machine's stall, and in one the kit's own take-over never happened.
 
-| What was seen | Cause | State |
-|---|---|---|
-| A waiting log member printed `InvalidStateError`, and went on | A relayed question ended just as aiohttp's wait for it ran out | Fixed in 77a1c30b, with a test |
-| With no `agree`, uneven ranks and triangles that change, a client saw 11 steps in 20 s, against 369 with a fixed mesh. Commands took 46 steps, even with a budget of 50% | Probably the audit's wait for slow ranks is booked as a fetch. Answers and step time stay right | **Open.** `python -m experiments.final_check.drift` saw 15 steps against 452 at 1d026a95. Its answers fell from 788 to 13 at d755492b, and are back at 875. See [the audit](audits.md) |
-| Acks stopped for 14 and 18 s when a log host was lost while another member was still rejoining | Two of three members were out. The status had called the run well, since it names a member only after 5 s | A limit. Nothing was lost |
-| Acks waited 4 to 17 s when two or three members were killed, of which they were down for 3 s at most | The log is founded again from the furthest disk | A limit. It does reopen with one link cut |
-| A few replies were partial after a gateway or a station was lost, though every node was alive | Not traced | Each named what it lacked |
+Two of the repeat's seven runs failed.
 
-**The judge's own mistakes.** It first expected a schedule that arrives after its step to run late, and the product rejects it. It also took three proper errors for faults: a dead rank, an ended run, and doubled cells.
-It now requires that rejection, and accepts a complaint of doubled cells only if the solver had made that slip.
-Seed 207360 then paused on such a step, and two true complaints were called false, since a step is traced only after its pause. The same record passes now.
-
-## The check of a0e01cf to e07c1bb
-
-A model that wrote none of the product ran `python -m faults` three times with new seeds, on one machine whose load was 40 to 90 on 32 cores.
-**No acked command was lost, repeated or reordered, and no answer was wrong. But trials failed on service, and `abacus-timers` still fails at the default budget.**
-[The check before](last-check-8e48277.md) was of the last release.
-
-| Product | First seed | Trials | Faults | Replies checked | Failed |
-|---|---|---|---|---|---|
-| a0e01cf | 538311 | All 63 | 2,012 | 659,221 | 5 |
-| dc5e08b | 943268 | All 64 | 2,119 | 690,105 | 1 |
-| e07c1bb | 473034 | 32, six at a time | 982 | 319,069 | 5 |
-
-Changes after e07c1bb were not checked in this way. They include how long a gateway holds a query before the next frame.
-
-### The promises
-
-| Promise | What is checked |
+| What was seen | Cause |
 |---|---|
-| A reply is of one step, or names what it lacks | Whole replies against a replay or a model, and the pieces and gaps of partial ones |
-| An acked command is logged once, and applies once at one step | Each ack against the log, and each outcome against the ranks' own traces or a replay |
-| A refused or withdrawn command never applies | The log has none, and nothing that no client sent |
-| One client's commands apply in order | Indices and steps |
-| A client sees its confirmed commands, and never goes backwards | Each client's own timeline |
-| No command applies before a step that its sender saw | Python and WebSocket clients, across resumes |
-| `partial`, `last` and `Idempotency-Key` | [Added for this check](review-contracts-and-budget.md#changes-by-this-review) |
-| The simulation never waits | Steps go on while all of steering is frozen |
-| At most 5% | Not checked here |
+| A `set` with no `override` ended another user's forcing | **The product.** It was logged 2.3 s behind a group that overrode the forcing, and a check then rejected that group. The log [takes such a command to apply](conflicts.md#what-is-not-known) until it has an outcome. This is a known issue |
+| Two conflicts named a schedule and its cancel | The kit is older than 365dd7a3, which added that rule. Both writes did overlap the schedule, whose cancel had been acked less than 0.4 s before |
 
-### Each failure
+The kit also notes, and allows, what [the guarantees' limits](../docs/concepts/guarantees.md#limits) allow. In the repeat, resumes undid 8 states that dead attempts had shown, and 186 outcomes were `not_applied` until a resume. The clients of two saves never learned their fate.
 
-| Product | Trial and seed | What was seen | Cause |
-|---|---|---|---|
-| a0e01cf | `abacus-storm` 538317 | 27 wrong values | The checker's model didn't know that a hidden write is rejected. The same record passes now |
-| a0e01cf | `five-repairs` 538356, `blackout` 538364 | Status reported overlapping patches for good | A node's area was counted twice. Both seeds passed after 03aaf73 |
-| a0e01cf | `timers` 538338, `abacus-timers` 538342 | A probe was shown 11 and 3 of 12 steps in 60 s | It starved among its own user's connections. The probe [now has its own user](review-contracts-and-budget.md#still-weaker-than-before), and the scheduler has changed |
-| dc5e08b, e07c1bb | `abacus-timers` 943300 and 473036 | 1,164 and 1,973 WebSocket commands were not settled in 90 s | **Open,** as bug 161. See below |
-| e07c1bb | `abacus-timers` 473037, `abacus-storm-lone` 473046 | Wrong values after one group | The model again. A hidden write that follows a handler is judged in its turn, on purpose, so the group is `failed` and not `rejected`. The manual didn't say so. Both records pass with the model corrected |
-| e07c1bb | `abacus-resumes` 473040 | No command was logged for 60 s while the ranks were dead | **Not traced,** since a stuck trial keeps no record. It ran at the default budget, where a dead run acks only so many |
-| e07c1bb | `paused` 473059 | `livesteer status` said `unreachable`, and didn't name the paused node | The trial restarts that gateway. Its status showed both stations as lost, though its log has no such loss. **Why is not traced.** Every reply was right |
+## The 5%
 
-**`abacus-timers`.** Its upkeep alone was 6% of a step, with two ranks on each busy core. So it logged 1.5 to 3 commands a second, of over 30 that were sent.
-Most of its WebSocket clients' commands are never withdrawn, so the trial fails whenever it lasts much over 90 s. Their retries then fill the gateway, which in one profile spent 45% of its samples handing each command's check of its token to a thread.
-With the present probe and the default budget it failed three times in four. Two of those are in the table, and seed 538342 failed once and passed once while this was traced.
+In an overloaded run, each core has four ranks, an agent and a competing process.
 
-### Waits at the default budget
-
-The trials of single faults send 37 commands a second. At dc5e08b, with three gateways, only 10 to 22 were logged, so a backlog stood between the faults.
-
-| Trial | Modest clients' acks: median, p99 | The longest ack of a client that sends eight a second |
+| Run | Status, median | Added against bare runs |
 |---|---|---|
-| `singly-tree` | 0.12 s, 1.2 s | 48 s |
-| `singly-log` | 0.16 s, 12.9 s | 85 s |
-| `singly-lone`, which logged 30 a second | 0.32 s, 3.5 s | 6 s |
+| Overloaded with no faults, e73718b6 | 7.1% | 5.5 ± 2.0% |
+| The same on d6cecd3f, on cores that other work also used | 10.8% | 24 ± 4%, which that work may have inflated |
+| The same on ffc0edf2, beside other work too | 7.1% | 3.5 ± 2.3% |
+| Overloaded with faults and resumes: first; repeat | 17 and 20%; 9.9% | Not measured |
+| Ranks that share their cores with the roles, with faults: first; repeat | 6 to 14%; 6 to 13% | Not measured |
 
-These miss the targets of 1 and 2 s by far. Whether three gateways share the budget worse than one, or met a busier machine, was not separated.
-In one calm trial with three gateways, run beside release 8e48277, 524 commands applied against the release's 146, and 4 queries failed against 1,014.
+The added time leaves out a load's first 5 s. In the first and third rows the two bare runs differed by 5 or 6%, so neither figure settles whether the limit held. The status says that it did not.
+In the first check, a new load's first 4 s admitted 80 commands, and the status reached 24%. It took 20 s to fall to 7.5%.
 
-**What this taught.** Twice the model was wrong and the product right, and each time it looked like a wrong answer. A new rule needs its line in the model, and in the manual, on the day that it is made.
+## The first campaign
+
+Each trial ran once as `python -m faults NAME --seed SEED --one-call --budget 0.05`, on e73718b6, with seeds 6400 to 6467. Of the 68, 53 passed and 15 failed. They had 1,918 faults, 744,023 checked replies and 54,289 applied commands.
+The first start, with four clusters on eight cores, was stopped after `singly-log` had failed. Four trials that were under way began again with their seeds.
+
+| Failed | What was seen | Cause |
+|---|---|---|
+| `singly-log` 6400, `singly-tree` 6401, `abacus-pauses` 6413 | The log seemed to lack a voter or a leader | Too little CPU. The trial's proxy, which carries every link, got 9% of a core. The log's round trips took 0.5 to 4 s, and the probe has 2 |
+| `abacus-pauses` 6412 | A gateway could reach no node | The same. Gateways lost their stations 31 times |
+| `abacus-storm` 6407, `abacus-pauses` 6414 | 1 and 323 commands of JSON clients never settled | The same. A repeat takes a round of the log, and those clients give each try 1 s |
+| `five-damage` 6444, `five-storm` 6445, `five-repairs` 6446 | The same probe of the log | The same, as in [bug 401](bugs/bug-401-no-leader-seen-after-damage.md) |
+| `abacus-resumes` 6418 | 21 timeouts, and 51 outcomes that seemed wrong | The timeouts are as above. The trial's model didn't know a rejection for the budget. With that, all states match |
+| `timers` 6428 and 6429, `abacus-timers` 6431 and 6432 | One client of a crowd saw too few steps | [Bug 1330](bugs/bug-1330-one-of-a-crowd-sees-few-steps.md) |
+| `resumes` 6448 | 588 outcomes took over 90 s, and all applied later | The run stayed dead during an export of 70 s, which chased the head of the live log. 9b4f8f60 ends an export where the log ended at its start |
+
+To test the first cause, 6400, 6401, 6414 and 6444 ran once more on cores of their own, and passed. They still count as failed. Since 7b0fcfd9, the proxies of a campaign's trials no longer share one part of the CPU.
+
+## The repeated campaign
+
+Each trial ran once on ffc0edf2, with seeds 243670 to 243737, on two to six cores that no other trial used. Of the 68, 63 passed and 5 failed, and none was run again. They had 2,114 faults, 829,755 checked replies and 70,868 applied commands.
+The test suite used the same cores for the first half of the 18 minutes. The machine's host took 17 to 37% of the CPU at all but one of the times that we looked.
+
+| Failed | What was seen | Cause |
+|---|---|---|
+| `timers` 243698 and 243699 | In 1 and in 9 probes, a client on the crowd's token saw steps 0.28 to 0.37 s apart. The limit is about 0.27 s | These are the signs of bug 1330, and we did not trace them again. Every other check passed |
+| `abacus-timers` 243701 and 243702 | One query of that client had no answer in 60 s, so the trials ended with no record to check | Probably the same. In the first campaign that client saw 2 and 3 steps in 60 s. We did not separate the cadence's part from the busy machine's |
+| `paused` 243722 | Nine commands of one client that floods were still in doubt after 90 s | They were sent while a node's ranks were frozen for 70 s, and gateways held them back for the budget. That client's other commands of those seconds were acked after 86 to 103 s. The trial passed in the first campaign. Every other check passed |
+
+The eleven trials that had failed for other causes than bug 1330 all passed, with their new seeds.
+
+## The cadence
+
+The second model read d15c9eef for ways in which ranks could disagree on a rest, or skip a schedule, monitor, pause, checkpoint or last step. It found none. Whether a step is a rest follows only from reduced values and from the log.
+`test_rests.py` has no monitors, so the kit also ran twice on a copy of fced0c92 whose cadence was forced through 3, 3, 2, 1, 4 and 2. One run used `end_step` and one the three calls, both with faults and resumes. None of their 47,219 checks failed.
+
+Reading left two leads, and neither was reproduced. A schedule that is only a few steps ahead may now reach the ranks too late, and be rejected after its ack. And a solver with no reduction has nothing that ends its rests early if its steps grow much longer.
+
+| Changed test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The storm in `test_long_steps.py` is no longer expected to fail | It recorded a miss | It is stricter, with the same body |
+| The front's fake run state has `gap_s` | It lacked a new attribute | Yes |
+| By turns, a benchmark's query has 10 s and a turn, not 5 s and a turn | Yes. That was about 2.5 s of the load's clock, and the stated limit is 5 s | **No.** It is the stated limit, give or take a turn. Shares served before and after 0fee0bf8 can't be compared where waits pass 2.5 s |
+| `test_live.py` waits for a restored gateway before it connects | Yes. Its 3 s also timed a process's start | Yes, for the values and the connection. The start now has 120 s |
+
+## What was not checked
+
+The kit did not check lines as regions, nested and unstructured meshes, a branch's additions and take-over, which monitor yields first, that `active()` is complete, files' attributes or lazy gathers.
+Neither check covered the shell, the console, security, recovery times, `faults.week`, power cuts or more than one machine. The trials don't measure the 5%.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-[The last check](../last-check.md) found it once, with seed 903 at 797c68a7 or its parent, and so judged its lending solver's run broken.
+[An independent check](../last-check-d755492b.md) found it once, with seed 903 at 797c68a7 or its parent, and so judged its lending solver's run broken.
 
 **How it showed.** The reading got `BadRequest`, with "has just been replaced; ask again".
 
