@@ -7,3 +7,4 @@
 1. **Row.** Does the cadence serve the whole standard load within 5% between real machines, and does the status tell the truth while the ranks rest? The last runs had no baseline on the same hosts, so release f1502234 and the commit before the cadence run on the same machines.
    One machine can't say, since it has neither tunnels nor unlike hosts.
 2. **Wide,** if Row passes. Does the same hold at 4,096 ranks, where a burst of replies is several times larger? How soon does service return after faults, and how long does a gather of 20 GB take?
+3. **Row, again.** Does the second form of the cadence stay short by turns? And what do answers in the reduction's wait gain where hosts take turns at being last, which the rehearsal's one slow node can't show?
