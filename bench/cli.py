@@ -38,6 +38,7 @@ ELSEWHERE = {
     "flood": "flood",
     "roofline": "roofline.cli",
     "boundary": "roofline.boundary",
+    "scale-plot": "scale_plot",
     "soak": "soak",
     "stage": "stage.cli",
 }
