@@ -121,8 +121,10 @@ def test_a_gather_ends_when_a_rank_takes_its_buffer_back(start):
         stream = run["water"].stream("age", **SLOWLY)
         next(stream)
         control = readers(cluster)[1].control
-        (slot,) = [slot for slot, until in enumerate(control.pins) if until > time.monotonic()]
-        control.generations[slot] += 1  # what a rank does before it overrules a pin
+        slots = [slot for slot, until in enumerate(control.pins) if until > time.monotonic()]
+        assert slots  # On a slow machine, a step that the gather tried first may still be pinned too.
+        for slot in slots:
+            control.generations[slot] += 1  # what a rank does before it overrules a pin
         with pytest.raises(livesteer.Incomplete, match=r"node1 .* no longer keeps the step"):
             list(stream)
 

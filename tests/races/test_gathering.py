@@ -1,4 +1,4 @@
-"""Near the budget, commands that cost every rank a boundary gather for a few steps."""
+"""While the ranks steer only at every few steps, commands gather for those steps."""
 
 from __future__ import annotations
 
@@ -8,15 +8,15 @@ import pytest
 from livesteer.budget.controller import Controller
 from tests.simulator.seams import watch
 from tests.support.races.end_step import add, basin, check_every_dt, check_same_states  # noqa: F401
-from tests.support.races.gathering import CHEAP, NEAR, ROOMY
+from tests.support.races.gathering import NEAR, cadence_of
 
 # ruff: noqa: F811
 
 
 @pytest.mark.parametrize("step_s", [0.005, 0.1])
-@pytest.mark.parametrize("recent", [NEAR, ROOMY, CHEAP], ids=["near", "roomy", "cheap"])
-def test_commands_gather_only_near_the_budget_and_if_they_are_much_of_it(basin, recent, step_s):
-    with watch(Controller, "settle", after=lambda it, _: setattr(it, "recent", recent)):
+@pytest.mark.parametrize("cadence", [3, 1])
+def test_commands_gather_only_between_the_steps_of_a_cadence(basin, cadence, step_s):
+    with cadence_of(cadence):
         world, user = basin(step_s=step_s, unevenness=0.0)
         world.run(3)
         first, tickets, sent_at = world.job.step, [], []
@@ -27,8 +27,8 @@ def test_commands_gather_only_near_the_budget_and_if_they_are_much_of_it(basin, 
         steps = [user.call(lambda run, it=it: it.wait()).step for it in tickets]
         world.run(4 * step_s)
     gap = np.diff(np.unique(steps)).mean()
-    assert (gap > 2.5) if recent is NEAR else (gap < 2)
-    assert np.subtract(steps, sent_at).max() <= (5 if recent is NEAR else 3)
+    assert (gap > 2.5) if cadence == 3 else (gap < 2)
+    assert np.subtract(steps, sent_at).max() <= (5 if cadence == 3 else 3)
     assert {count for step, count in world.job.ranks[0].taken.items() if step > first} == {1}
     check_every_dt(world.job)
     check_same_states(world.job, world.replay(steps[-1] + 2, ranks=4))

@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from livesteer.budget.allowance import Allowance
 from livesteer.gateway.boarding import RANKS, Boarding
 from livesteer.tree.step_batcher import StepBatcher
 from livesteer.wire import tree
@@ -119,7 +120,8 @@ async def test_gateways_whose_queries_come_in_bursts_wake_a_node_once_a_departur
     with monkeypatch.context() as patch:
         own = Mock(time=loop.time, call_at=call_at, call_soon=partial(call_at, 0))
         patch.setattr(asyncio, "get_running_loop", lambda: own)
-        gateways = [Boarding(step_batcher._children.current[0], 1, Mock(), partial(send, it)) for it in range(3)]
+        run_state = SimpleNamespace(vitals=tree.Vitals(step_s=step_s), allowance=Allowance())
+        gateways = [Boarding(run_state, 1, Mock(), partial(send, it)) for it in range(3)]
     for gateway in gateways:
         gateway.follow(departures)
     random, asked, woken, last_ms = Random(1), 0, 0, round(1e3 * departures.waits_s[-1])
