@@ -122,7 +122,7 @@ def test_a_gather_ends_when_a_rank_takes_its_buffer_back(start):
         next(stream)
         control = readers(cluster)[1].control
         slots = [slot for slot, until in enumerate(control.pins) if until > time.monotonic()]
-        assert slots  # On a slow machine, a step that the gather tried first may still be pinned too.
+        assert slots  # On a slow machine, a query's lease may still pin another frame.
         for slot in slots:
             control.generations[slot] += 1  # what a rank does before it overrules a pin
         with pytest.raises(livesteer.Incomplete, match=r"node1 .* no longer keeps the step"):

@@ -34,7 +34,7 @@ def test_commands_gather_only_between_the_steps_of_a_cadence(basin, cadence, ste
     check_same_states(world.job, world.replay(steps[-1] + 2, ranks=4))
 
 
-def test_a_command_that_follows_a_quiet_spell_does_not_wait(basin):
+def test_a_run_that_is_only_near_its_budget_does_not_delay_a_command(basin):
     with watch(Controller, "settle", after=lambda it, _: setattr(it, "recent", NEAR)):
         world, user = basin(step_s=0.1, unevenness=0.0)
         for _ in range(6):

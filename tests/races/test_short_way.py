@@ -8,12 +8,10 @@ from random import Random
 
 import pytest
 
-from livesteer.budget.controller import Controller
 from livesteer.rank.boundary.boundary import Boundary
 from tests.races.support import restart_ranks
-from tests.simulator.seams import watch
 from tests.support.races.end_step import Basin, _draw_call, basin, check_every_dt, check_same_states  # noqa: F401
-from tests.support.races.gathering import NEAR
+from tests.support.races.gathering import cadence_of
 
 # ruff: noqa: F811
 
@@ -29,7 +27,7 @@ class SavingAlone(Basin):
 
 @pytest.fixture
 def gathering():
-    with watch(Controller, "settle", after=lambda it, _: setattr(it, "recent", NEAR)):
+    with cadence_of(3):
         yield
 
 
