@@ -89,6 +89,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 
 - [One account for queries, with a policy for each part of their cost](one-account.md)
 - [The cadence: steering at every few steps](cadence.md)
+- [The full-size run, with a cadence](full-size-by-cadence.md)
 - [What steering costs on busy cores, and what refusals save there](busy-cores.md)
 - [Commands share their meetings, for every solver](shared-meetings.md)
 - [The newest monitor yields first](newest-yields.md)

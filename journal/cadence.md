@@ -37,7 +37,7 @@ These are `tests/simulator/test_cadence.py` and `test_long_steps.py`. The figure
 
 ## On real machines
 
-Each row is one run of the standard load, with four ranks a core. Rows in one group ran on the same hosts. The cadence's rules changed between the groups, and **the final rules have not run on separate machines**.
+Each row is one run of the standard load, with four ranks a core. Rows in one group ran on the same hosts. The cadence's rules changed between the groups, and [the final rules' runs](full-size-by-cadence.md) have a page of their own.
 
 | Case | Rules | k | Served, % | Added, % | Status | Ack p99, ms |
 |---|---|---|---|---|---|---|
@@ -69,6 +69,19 @@ Two known failures were run once each, and neither was cured.
 | A light load on four ranks, with writes to the whole mesh | 31 replies and 2.6 acks a second | 25 and 2.9 |
 
 In the first the status is under the budget, so nothing calls for a cadence. We did not trace the second.
+
+## What it costs on one machine
+
+These are three alternate runs of 40 s each, on a machine that ran nothing else, of 553ef095 and of the third rules on top of it.
+
+| Case | Rules | Served, % | p99, ms | Added, % | Status |
+|---|---|---|---|---|---|
+| Apart | No cadence | 100 | 322, 154, 168 | 6.9 ± 2.8, 5.3 ± 1.6, 3.6 ± 1.4 | 4.8, 4.9, 5.0 |
+| | The third | 100 | 435, 278, 294 | 5.2 ± 1.8, 3.6 ± 1.9, 2.6 ± 1.6 | 4.4, 3.9, 4.1 |
+| Noisy | No cadence | 100, 100, 69.5 | 1,086, 943, infinite | 10.5 ± 6.1, 4.6 ± 9.0, 8.8 ± 6.9 | 6.5, 6.6, 6.9 |
+| | The third | 100, 100, 94.4 | 1,120, 1,759, infinite | 3.8 ± 7.4, 6.9 ± 4.4, 4.7 ± 5.2 | 5.0, 5.9, 7.3 |
+
+So it is a trade: on Apart, about 1.5 points less for 120 ms more of p99. We kept it because the p99 counts only within the 5%, which two of the three runs without it exceeded, and because it ends four overruns in the simulator.
 
 ## Wrong guesses
 
