@@ -28,7 +28,8 @@ from livesteer.model.shortfall import Shortfall
 # Of logs and checkpoints. 2 added groups and schedules, 3 marks of closing, and 4 causes, units and kinds.
 # 5 changed what some commands do, so that no write is dropped or doubled, and a failed handler's writes are put back.
 # 6 records where a lone log lives, and makes thin writes and gathers that are put back exact.
-FORMAT = 6
+# 7 measures what a write loses, has the ranks judge forcings, and ends the log of a run that is taken over.
+FORMAT = 7
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
 SCHEDULES_MAX = 1000  # whose actions have yet to run

@@ -8,9 +8,9 @@ from __future__ import annotations
 
 from msgspec import Struct
 
-VERSION = "0.3.0"
+VERSION = "0.4.0"
 # A release must raise this if it changes a message, the layout of shared memory, or the meaning of either.
-PROTOCOL = 9
+PROTOCOL = 10
 
 
 class Release(Struct, frozen=True, array_like=True):
