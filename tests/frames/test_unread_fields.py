@@ -125,3 +125,22 @@ def test_a_whole_copy_with_no_room_for_all_keeps_what_is_read_and_names_the_rest
     assert frame.inventory.contents[0].lacking == {KEY: ("u", "listed")}
     with pytest.raises(UsageError, match=r"step 2 was kept without water.u, water.listed, since the job is too near"):
         field(frame, "u")
+
+
+def test_a_field_that_is_read_stays_fresh_when_an_unread_one_shrinks(tmp_path):
+    """The small one is then both unread and worth keeping in every frame."""
+    scene = Scene(tmp_path)
+    fields = {"level": "m", "tracer": Field(dtype="float32")}
+    spec = spatial_spec("water", "mesh", DOMAIN, fields, None, cells=(6 * 32, 32))
+    scene.objects = [water := Mesh(spec, 0, scene.publisher)]
+    level, tracer = np.zeros(scene.shape), np.zeros(scene.shape, np.float32)
+    for patches, lasting in (6, True), (3, True), (3, False), (3, False):
+        if patches != len(water.layout.level):
+            water.set_layout(np.zeros(patches), scene.lo[:patches], scene.lo[:patches] + 32)
+            water["level"], water["tracer"] = lambda n=patches: level[:n], lambda n=patches: tracer[:n]
+        level[...] = scene.step = scene.step + 1
+        scene.prove()
+        assert (field(scene.publish(lasting), "level") == scene.step).all()
+        if patches == 6:
+            scene.writer.control.note_read("water.level", math.inf)
+            scene.publisher.plan_frames(True, 0.0)
