@@ -8,6 +8,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 import livesteer
 from livesteer import BadRequest, Conflict, SteeringError, Unauthorized
@@ -535,3 +536,128 @@ def test_a_subscription_ends_with_the_run_though_the_cause_of_a_conflict_never_a
         return [it.index async for it in run["gate"].subscribe("values")]
 
     assert bob.call(indices) == [0]
+
+
+@pytest.mark.parametrize("kind", ["schedule", "forcing"])
+@pytest.mark.parametrize("connection", ["has looked again", "is new"])
+def test_a_bare_index_counts_at_the_step_of_its_command(boot, kind, connection):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    if kind == "schedule":
+        done(bob, schedule_opening(9, ahead(world, 30)))
+    else:
+        done(bob, lambda run: run.follow("gate", "opening", [0, world.job.step / 10 + 3], [1, 9]))
+    seen = values(ann)
+    run_to(world, world.job.step + 35)
+    assert values(ann).value["opening"] == 9 != seen.value["opening"]
+    ann = person(world, "ann") if connection == "is new" else ann
+    assert conflict(ann, opening(2, based_on=seen.index)) == [1]
+    with pytest.raises(BadRequest, match="INDEX@STEP@ATTEMPT"):  # A loop that looks again must end.
+        ann.call(opening(2, based_on=values(ann).index))
+    done(bob, lambda run: run["pump"].set(rate=1))
+    assert done(ann, opening(2, based_on=values(ann).index)).status == "applied"
+
+
+@pytest.mark.parametrize("kind", ["schedule", "forcing"])
+def test_a_basis_is_tested_against_what_the_log_no_longer_lists(boot, monkeypatch, kind):
+    monkeypatch.setattr("livesteer.log.acting._AWAITED_MAX", 2)
+    monkeypatch.setattr("livesteer.log.acting._WRITES_KEPT", 4)
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    if kind == "schedule":
+        done(bob, schedule_opening(9, ahead(world, 30)))
+    else:
+        done(bob, lambda run: run.follow("gate", "opening", [0, world.job.step / 10 + 3], [1, 9]))
+    seen = values(ann)
+    run_to(world, world.job.step + 35)
+    for _ in range(4):
+        done(ann, later("schedule") if kind == "schedule" else opening(3))
+    send = world.roles["gateway0"].commands._guard  # A gather that is put back overlooks its user's own writes.
+    with patch.object(world.roles["gateway0"].commands, "_guard", lambda it: replace(send(it), overlooks_own=True)):
+        assert conflict(ann, opening(2, based_on=seen)) == [1]
+    assert done(ann, lambda run: run["pump"].set(rate=1, based_on=seen)).status == "applied"
+    assert done(ann, opening(2, based_on=values(ann))).status == "applied"
+
+
+def test_a_large_scheduled_group_holds_only_what_it_writes(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    boxes = [(it / 100, 0, it / 100 + 0.01, 1) for it in (*range(30), 399)]
+    writes = [("row", "add", {"field": "level", "value": 0, "region": it}) for it in boxes]
+    done(bob, lambda run: run.schedule(writes, at_step=10**6, based_on=0))
+    assert done(ann, level(1, 3)).status == "applied"
+    assert conflict(ann, level(3, 4)) == [1]
+
+
+def test_a_solvers_command_with_a_basis_does_not_pass_a_running_forcing(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(bob, lambda run: run.follow("gate", "opening", *FOREVER))
+    seen = values(ann)
+    assert conflict(ann, lambda run: run["gate"].widen(1, based_on=seen)) == [1]
+    assert done(ann, lambda run: run["gate"].widen(1, based_on=seen, override=True)).status == "applied"
+    assert done(ann, lambda run: run["gate"].widen(1)).status == "applied"
+
+
+class Jamming(Timed):
+    def declare(self):
+        super().declare()
+
+        @self.steering.parameters("sluice", width=livesteer.Param(1.0)).command(cost_s=0.01)
+        def divide(target, by: float):
+            target["width"] /= by
+
+
+@pytest.mark.parametrize("place_of_set", [1, 2])
+def test_a_failed_group_ends_a_forcing_only_if_it_came_to_its_set(boot, place_of_set):
+    world = boot(toy=Jamming)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(bob, lambda run: run.follow("gate", "opening", *FOREVER))
+    group = [("sluice", "divide", {"by": 1}), ("sluice", "divide", {"by": 0})]
+    group.insert(place_of_set, ("gate", "set", {"opening": 0}))
+    assert done(bob, lambda run: run.command_all(group)).status == "failed"
+    if place_of_set == 1:
+        assert (values(ann).value["opening"], active(ann)) == (0, [])
+    else:
+        assert values(ann).value["opening"] > 5
+        assert (active(ann), conflict(ann, opening(1))) == ([("follow", "opening", "bob")], [1])
+
+
+@pytest.mark.parametrize(
+    "send",
+    [
+        opening(1),
+        lambda run: run.follow("gate", "opening", [0, 1e6], [1, 2]),
+        lambda run: run.command_all([("pump", "set", {"rate": 1}), ("gate", "set", {"opening": 1})]),
+        lambda run: run.schedule("gate", "set", {"opening": 1}, at_step=10**6),
+        lambda run: run["gate"].widen(1, based_on=2),
+    ],
+    ids=["set", "follow", "group", "schedule", "handler"],
+)
+def test_the_ranks_spare_a_forcing_that_a_rejected_command_was_to_end(boot, send):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(bob, lambda run: run.follow("gate", "opening", *FOREVER))
+    world.job.kill()  # So both are logged before either has an outcome.
+    bob.call(lambda run: run.command_all([("gate", "set", {"opening": 0}), ("gate", "widen", {"by": -1})]))
+    index = ann.call(send).index
+    for _ in range(2):  # The second attempt repeats it.
+        restart_ranks(world, world.job.checkpoints[0] if world.job.checkpoints else None)
+        world.until(world.is_whole, "the run has not come back")
+        outcome = ann.call(lambda run: run.outcome(index))
+        assert outcome.status == "rejected" and "bob is forcing opening of gate by command 1" in outcome.error
+        run_to(world, outcome.step + 5)
+        assert values(ann).value["opening"] > 5 and active(ann) == [("follow", "opening", "bob")]
+
+
+def test_a_forget_that_will_be_rejected_frees_no_place(boot):
+    world = boot(toy=Timed)
+    ann, bob = person(world, "ann"), person(world, "bob")
+    done(bob, later("alarm", based_on=0))
+    world.job.kill()
+    stale = Monitors({"high": Monitor(0, Command("", "record", {"name": "high"}, "ann"))})
+    with patch.object(world.roles["gateway0"].run_state, "expected_monitors", lambda: stale):
+        ann.call(lambda run: run.forget("high"))
+    assert conflict(ann, level(1, 3)) == [1]
+    bob.call(lambda run: run.forget("high"))
+    assert ann.call(level(1, 3)).index == 4

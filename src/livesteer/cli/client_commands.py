@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import re
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -15,7 +14,7 @@ import click
 
 from livesteer.cli.client_options import connected
 from livesteer.cli.client_words import parse_arguments
-from livesteer.model.errors import Conflict, SteeringError
+from livesteer.model.errors import BadRequest, Conflict, SteeringError
 
 if TYPE_CHECKING:
     from livesteer.client import Object, Run, Ticket
@@ -29,8 +28,8 @@ _ENDINGS = [it for it in signal.Signals if it.name in ("SIGINT", "SIGTERM", "SIG
 _OPTIONS = (
     click.option(
         "--based-on",
-        metavar="INDEX[@STEP]",
-        help="Refuse it if a later write overlaps it. With the reply's step, that includes earlier schedules' actions.",
+        metavar="INDEX[@STEP[@ATTEMPT]]",
+        help="Refuse it if a write that this reply doesn't show overlaps it. A query's --json prints all three.",
     ),
     click.option("--note", help="Say why, for the history."),
     click.option("--override", is_flag=True, help="End another user's forcing, or write to a place that is held."),
@@ -58,10 +57,13 @@ def sending(function: Callable[..., Send]) -> Callable[..., Any]:
 def _basis(run: Run, text: str | None) -> Any:
     if text is None:
         return None
-    if not (found := re.fullmatch(r"(\d{1,18})(?:@(\d{1,18}))?", text)):
-        raise click.BadParameter("give a reply's index and step, such as 12@340", param_hint="--based-on")
-    index, step = int(found[1]), found[2]
-    return SimpleNamespace(run_id=run.run_id, attempt=0, index=index, step=int(step)) if step else index
+    from livesteer.client.options import read_basis
+
+    try:
+        index, step, attempt = read_basis(text)
+    except BadRequest as error:
+        raise click.BadParameter(str(error), param_hint="--based-on") from None
+    return index if step is None else SimpleNamespace(run_id=run.run_id, attempt=attempt, index=index, step=step)
 
 
 def command_arguments(target: Object, command: str, words: tuple[str, ...]) -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from numbers import Integral
 from typing import Any, TypedDict
 
@@ -53,6 +54,13 @@ def heed(submit: api.Submit, options: CommandOptions, args: dict[str, Any], run_
         submit.based_on, submit.based_on_attempt = int(basis.index), int(basis.attempt)
         time = getattr(basis, "time", None)
         submit.based_on_step, submit.based_on_time = int(basis.step), None if time is None else float(time)
+
+
+def read_basis(text: str) -> tuple[int, int | None, int]:
+    """The index, step and attempt of a basis as the shell and HTTP give it. An attempt that is not given is 0."""
+    if not (found := re.fullmatch(r"([0-9]{1,18})(?:@([0-9]{1,18})(?:@([0-9]{1,18}))?)?", text)):
+        raise BadRequest(f"based_on takes a reply's INDEX@STEP@ATTEMPT, such as 12@340@1, not {brief(text)}")
+    return int(found[1]), int(found[2]) if found[2] else None, int(found[3] or 0)
 
 
 def _checked_note(note: Any) -> str:

@@ -16,6 +16,7 @@ from msgspec import Meta, Struct
 
 from livesteer.client import arguments
 from livesteer.client.display import shortfall
+from livesteer.client.options import read_basis
 from livesteer.commands import WRITE
 from livesteer.front import text, websocket
 from livesteer.front.http import (
@@ -118,7 +119,7 @@ class CommandOptions(SeenOptions):
     born: Count = 0
     incarnation: Count | None = None
     void: bool = False
-    based_on: Count | None = None
+    based_on: str | None = None
     note: str = ""
     override: bool = False
 
@@ -487,7 +488,9 @@ async def _submit(
     )
     submit.seen = options.newest_seen
     submit.uploads = uploads or []
-    submit.based_on, submit.note, submit.override = options.based_on, options.note, options.override
+    submit.note, submit.override = options.note, options.override
+    if options.based_on is not None:
+        submit.based_on, submit.based_on_step, submit.based_on_attempt = read_basis(options.based_on)
     again = {"client": client, "seq": seq, "born": options.born} if options.client else {}
     head_before = log.head
     ack = await ask(request, submit, options)

@@ -45,6 +45,7 @@ from livesteer.model.entries import (
     Command,
 )
 from livesteer.model.errors import BadRequest, Unauthorized
+from livesteer.model.footprint import may_meet_forcings
 from livesteer.model.monitors import Monitors
 from livesteer.model.units import units_of
 from livesteer.wire import api, blobs, codec
@@ -78,7 +79,8 @@ class BodyEncoder:
         if not command.key and command.name == SCHEDULE:
             self._bills.check_debt(user, command.parts[0])
         holds = request.based_on is not None and command.name in (SCHEDULE, ALARM) and bool(command.parts)
-        command = replace(command, format=FORMAT, note=request.note, holds=holds)
+        spares = () if request.override else tuple(may_meet_forcings(command, request.based_on is not None))
+        command = replace(command, format=FORMAT, note=request.note, holds=holds, spares=spares)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
         body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen)))
         if len(body) > ENTRY_BYTES_MAX:

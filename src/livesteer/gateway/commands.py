@@ -163,12 +163,17 @@ class Commands:
         return self._log.monitors_after(index) + unlogged
 
     def _guard(self, request: api.Submit) -> Guard:
-        """A bare index names no step, but its sender has seen none after `seen`, if it gives that."""
-        index, run_state = request.based_on, self._run_state
-        step = request.seen.step if request.based_on_step is None else request.based_on_step
-        time = run_state.times.reached_by(step) if request.based_on_time is None else request.based_on_time
-        basis = None if index is None or step < 0 else Basis(index, step, time)
-        return Guard(index, request.overlooks_own, request.override, run_state.time, (), run_state.step, basis)
+        """A basis that lacks its step or its attempt counts as the earliest reply that it could be."""
+        log, run_state = self._log, self._run_state
+        index, step, time = request.based_on, request.based_on_step, request.based_on_time
+        basis, vague = None, 0
+        if index is not None:
+            may_be_reused = request.based_on_attempt <= log.last_old_attempt and log.last_unique < index <= log.head
+            if step is None or may_be_reused:
+                vague, index = index, log.last_unique if may_be_reused else index
+                step, time = log.earliest_step(index)
+            basis = Basis(index, step, run_state.times.reached_by(step) if time is None else time)
+        return Guard(index, request.overlooks_own, request.override, run_state.time, (), run_state.step, basis, vague)
 
     def _check_basis(self, request: api.Submit) -> None:
         """A restored log gives the indices of the commands that it lacks to others."""

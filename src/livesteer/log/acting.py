@@ -2,7 +2,8 @@
 
 Each entry that may begin or end one is a *move*, and is kept under its subject. Nothing is marked as in force: that is
 worked out from a subject's moves when it is asked, so a resume or a skip that changes an outcome needs no repair here.
-A move whose outcome is not saved yet is taken to apply.
+A move whose outcome is not saved yet is taken to apply. That lets nothing unsafe pass: the ranks have the last word on
+forcings, and a `cancel` or a `forget` counts only if its user may give it.
 
 Of monitors it only lists the entries, since they are large. `gateway/past/book.py` reads those. But an alarm that has
 an action writes later, as a schedule does, so it has moves too.
@@ -14,9 +15,11 @@ import math
 import re
 from collections import ChainMap
 from collections.abc import Callable, Iterable, Iterator
+from itertools import pairwise
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.log.footprints import summary_of
 from livesteer.model.entries import (
@@ -28,16 +31,17 @@ from livesteer.model.entries import (
     MONITOR_KINDS,
     RAN,
     SCHEDULE,
-    Cause,
     Command,
     Outcome,
+    parts_done,
 )
 from livesteer.model.footprint import Write, box_round, eventual_writes, parameters_set_by
+from livesteer.model.monitors import not_for
 
 SET = "set"
 _WRITES_KEPT = 64  # Of one parameter. A forcing comes back if a branch skips all the later writes, up to half so many.
 _AWAITED_MAX = 2 * BACKLOG_MAX  # Beyond this, the oldest schedules that have ended are dropped.
-_BOXES_MAX = 16  # A deferred entry with more writes keeps one box for each field.
+_BOXES_MAX = 16 * _AWAITED_MAX  # The same holds beyond so many writes of all deferred entries.
 _OF_THE_RUN = re.compile(rb".{1,3}\xa3key\xa0", re.DOTALL)  # The body of one of the run's own commands begins so.
 
 # It is (object key, name) for a parameter, (CANCEL, index) for a schedule or a `follow`, and (ALARM, index).
@@ -55,6 +59,7 @@ class Move(Struct, array_like=True, gc=False):
     parameter: Subject = ("", "")  # A forcing moves this one.
     until: float = math.inf  # A forcing's series ends at this model time.
     outcome: Outcome | None = None
+    part: int = 1  # This is the place in its group of the first command that sets the parameter.
 
 
 class Deferred(Struct, frozen=True, array_like=True, gc=False):
@@ -72,16 +77,20 @@ class Deferred(Struct, frozen=True, array_like=True, gc=False):
     @classmethod
     def of(cls, index: int, command: Command) -> Deferred:
         args, writes = command.args, eventual_writes(command)
-        if len(writes) > _BOXES_MAX:
-            boxes: dict[tuple[str, str | None], list[Any]] = {}
-            for it in writes:
-                boxes.setdefault(it[:2], []).append(it.box)
-            writes = [Write(*place, box_round(own) if all(own) else None) for place, own in boxes.items()]
         step, time = args.get("at_step", math.inf), args.get("at_time", _end_of_series(args))
         return cls(index, command.name, command.user, tuple(writes), command.holds, step, time, args.get("name", ""))
 
     def is_over_at(self, step: float, time: float) -> bool:
         return step >= self.step or time >= self.time
+
+
+class Dropped(Struct, frozen=True, array_like=True, gc=False):
+    """It stands for one user's schedules and forcings of one field that are no longer listed. A stored format."""
+
+    index: int  # This one of them was the last to write,
+    step: int  # at this step at the latest.
+    user: str
+    write: Write  # Its box goes round all of theirs.
 
 
 class Acting(Struct):
@@ -90,11 +99,12 @@ class Acting(Struct):
     with_monitors: list[int] = []  # These entries may begin, fire or end a monitor.
     is_whole: bool = False  # It is false if it stands in for what an earlier release's snapshot lacks.
     deferred: tuple[Deferred, ...] = ()  # They stay after they have acted, since a basis may be older.
+    dropped: tuple[Dropped, ...] = ()
 
     def draft(self) -> Acting:
         """One that can be added to, without changing this."""
         moves: Any = ChainMap({}, self.moves)
-        return Acting(moves, deferred=self.deferred)
+        return Acting(moves, deferred=self.deferred, dropped=self.dropped)
 
     def add(self, index: int, body: bytes, amend: Amend | None = None) -> None:
         """With `amend`, it also drops what can no longer matter."""
@@ -179,34 +189,55 @@ class Acting(Struct):
             for subject in (parameter, (CANCEL, str(index))):
                 yield subject, Move(index, kind, user, parameter, _end_of_series(args))
         elif kind == SCHEDULE:
-            for subject in (*dict.fromkeys(parameters_set_by(command)), (CANCEL, str(index))):
-                yield subject, Move(index, kind, user)
+            for subject, part in _first_sets(command).items():
+                yield subject, Move(index, kind, user, part=part)
+            yield (CANCEL, str(index)), Move(index, kind, user)
         elif kind == ALARM:  # Its action is logged again when it fires.
             if command.parts:
                 yield (ALARM, str(index)), Move(index, kind, user)
         elif kind == FORGET:
             for alarm in [it for it in self.deferred if it.kind == ALARM and it.name == args["name"]]:
-                yield (ALARM, str(alarm.index)), Move(index, kind, user)
+                if not not_for(user, alarm.name, alarm.user):  # The ranks reject anybody else's.
+                    yield (ALARM, str(alarm.index)), Move(index, kind, user)
         else:
             if not command.key and (subject := (ALARM, str(args.get("order")))) in self.moves:
                 yield subject, Move(index, kind, user)
-            for subject in dict.fromkeys(parameters_set_by(command)):
+            for subject, part in _first_sets(command).items():
                 if subject in self.moves:
-                    yield subject, Move(index, SET, user)
+                    yield subject, Move(index, SET, user, part=part)
 
     def _drop_old_writes(self, parameter: Subject, amend: Amend) -> None:
         moves = self.moves[parameter]
-        newest = {it.index for it in [it for it in _in_order(moves, amend) if it.outcome][-_WRITES_KEPT // 2 :]}
-        kept = newest | {it.index for it in moves if not it.outcome or is_waiting(it, amend)}
+        done = [it for it in _in_order(moves, amend) if it.outcome]
+        older, newest = done[: -_WRITES_KEPT // 2], done[-_WRITES_KEPT // 2 :]
+        self._note_dropped({it.index: amend(then) for it, then in pairwise(older + newest[:1]) if it.kind == FOLLOW})
+        kept = {it.index for it in newest} | {it.index for it in moves if not it.outcome or is_waiting(it, amend)}
         self.moves[parameter] = tuple([it for it in moves if it.index in kept])
         for move in moves:
             if move.kind == FOLLOW and move.index not in kept:
                 del self.moves[CANCEL, str(move.index)]
 
     def _drop_old_schedules(self, amend: Amend) -> None:
+        ends = {}
         for index in list(self.awaited)[:BACKLOG_MAX]:
             if (move := self.cancellable(index)) and move.kind == SCHEDULE and not is_waiting(move, amend):
+                ends[index] = amend(move)
                 del self.moves[CANCEL, str(index)], self.awaited[index]
+        self._note_dropped(ends)
+
+    def _note_dropped(self, ends: dict[int, Outcome | None]) -> None:
+        """Each of these entries has the outcome of its action, or of the write that has ended its forcing."""
+        if not ends:
+            return
+        dropped = {(it.user, *it.write[:2]): it for it in self.dropped}
+        for deferred in self.deferred:
+            if (end := ends.get(deferred.index)) and end.status in RAN:
+                for write in deferred.writes:
+                    new = Dropped(deferred.index, end.step or 0, deferred.user, write)
+                    old = dropped.get(place := (deferred.user, *write[:2]), new)
+                    box = write.box and old.write.box and box_round([write.box, old.write.box])
+                    dropped[place] = replace(max(new, old, key=lambda it: it.step), write=write._replace(box=box))
+        self.dropped = tuple(dropped.values())
 
     def _drop_old_deferred(self, amend: Amend, of_alarms: bool) -> None:
         """An alarm that has ended is of no more use, since its firing is an entry. The others go with their moves."""
@@ -215,12 +246,23 @@ class Acting(Struct):
             if not self.will_act(alarm, amend) and all(map(amend, self.moves[subject])):
                 del self.moves[subject]
         if of_alarms or len(self.deferred) % _WRITES_KEPT == _WRITES_KEPT - 1:
+            if sum([len(it.writes) for it in self.deferred]) > _BOXES_MAX:
+                self._drop_old_schedules(amend)
             subjects = [(it, ALARM if it.kind == ALARM else CANCEL) for it in self.deferred]
             self.deferred = tuple([it for it, kind in subjects if (kind, str(it.index)) in self.moves])
 
 
 def _end_of_series(args: dict[str, Any]) -> float:
     return float(args["times"][-1] if isinstance(args.get("times"), list) else args.get("until", math.inf))
+
+
+def _first_sets(command: Command) -> dict[Subject, int]:
+    """Each parameter that it sets, with the place of the first of its commands that does."""
+    found: dict[Subject, int] = {}
+    for place, part in enumerate(command.of_objects, 1):
+        for parameter in parameters_set_by(part):
+            found.setdefault(parameter, place)
+    return found
 
 
 def _applies(outcome: Outcome | None) -> bool:
@@ -247,11 +289,10 @@ def _in_order(moves: Iterable[Move], amend: Amend) -> list[Move]:
             continue
         if (outcome := amend(move)) is None:
             timed.append((math.inf, move.index, move))
-        elif outcome.status in RAN and (move.kind == FOLLOW or _has_written(outcome)):
+        elif outcome.status in RAN and (move.kind == FOLLOW or _has_written(move, outcome)):
             timed.append((outcome.step or 0, move.index, move))
     return [move for *_, move in sorted(timed, key=lambda it: it[:2])]
 
 
-def _has_written(outcome: Outcome) -> bool:
-    """A command that failed leaves its parameters set if only a reaction, or a later command of its group, raised."""
-    return outcome.status != "failed" or (not outcome.undone and (outcome.cause is Cause.REACTION or outcome.part > 1))
+def _has_written(move: Move, outcome: Outcome) -> bool:
+    return outcome.status != "failed" or move.part <= parts_done(outcome.cause, outcome.part, outcome.undone)

@@ -179,6 +179,17 @@ class Committed:
         return self._state.control.last_old_attempt
 
     @property
+    def last_unique(self) -> int:
+        """No restore of this run has given an index up to this one to a second command."""
+        control, branching = self._state.control, self.branching
+        of_parent = branching.inherited if branching and not branching.takes_over else -1
+        ended = zip(control.epochs, control.restores, strict=False)
+        return min([it for epoch, it in ended if epoch not in control.taken_over and it > of_parent], default=self.head)
+
+    def earliest_step(self, index: int) -> tuple[int, float | None]:
+        return self._history.earliest_step(index)
+
+    @property
     def last_lost(self) -> int:
         """The last entry that a restored log lacks and its checkpoint holds, or 0."""
         return self._state.control.gap[1]

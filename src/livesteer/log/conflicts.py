@@ -20,14 +20,14 @@ from livesteer.log.records import Refusal
 from livesteer.log.state import State
 from livesteer.model.entries import ALARM, CANCEL, ENTRY_BYTES_MAX, FOLLOW, RAN, SCHEDULE, Command
 from livesteer.model.errors import BadRequest, Conflict, Unauthorized
-from livesteer.model.footprint import eventual_writes, overlap, parameters_set_by
+from livesteer.model.footprint import eventual_writes, forced_by, is_among, may_meet_forcings, overlap
 from livesteer.model.monitors import not_for
-from livesteer.model.spec import name_in
 
 if TYPE_CHECKING:
     from livesteer.log.index import Index
 
 ENTRIES_MAX = 16  # A conflict names so many at most.
+_LOOK_AGAIN = "; look again, and then decide"
 
 
 class Basis(NamedTuple):
@@ -52,6 +52,7 @@ class Guard(Struct, frozen=True, array_like=True):
     found: tuple[int, ...] = ()  # A search before the round has found these, and has moved `based_on` to its own end.
     step: int = -1  # The run has reached this step.
     basis: Basis | None = None
+    vague: int = 0  # Its sender gave this index, with too little to tell which reply it means. `basis` is the earliest.
 
     def search(self, body: bytes) -> Search:
         return Search.for_conflicts(body, self.overlooks_own)
@@ -70,14 +71,22 @@ class Referee:
     def add(self, body: bytes) -> None:
         self._bodies.append(body)
 
-    def judge(self, body: bytes, guard: Guard) -> bytes | Refusal:
-        """The body as it is to be logged, or why it is not."""
+    def judge(self, body: bytes, guard: Guard, before: Refusal | None = None) -> bytes | Refusal:
+        """The body as it is to be logged, or why it is not. `before` has refused its client's last command."""
         command = summary_of(body).command
         if not command.key and command.name == CANCEL:
             return self._of_cancelling(command) or body
-        forced = None if guard.override else self._of_forcing(command, guard.time)
+        forced = None if guard.override else self._of_forcing(command, guard)
         refusal = forced or (None if guard.based_on is None else self._of_overlap(body, guard, guard.based_on))
-        return refusal or self._among_deferred(body, command, guard)
+        verdict = refusal or self._of_dropped(command, guard) or self._among_deferred(body, command, guard)
+        return verdict if isinstance(verdict, bytes) else _with_cure(verdict, guard.vague, before)
+
+    def _of_dropped(self, command: Command, guard: Guard) -> Refusal | None:
+        if not (basis := guard.basis):
+            return None
+        later = [it for it in self._now_acting().dropped if it.step > basis.step and it.user != command.user]
+        found = {it.index for it in later if overlap(eventual_writes(command), [it.write])}
+        return _written_since(sorted(found)) if found else None
 
     def _among_deferred(self, body: bytes, command: Command, guard: Guard) -> bytes | Refusal:
         acting, basis = self._now_acting(), guard.basis
@@ -129,13 +138,18 @@ class Referee:
             found += [it for it in among(rows, search) if it > based_on]
         return _written_since(found) if found else None
 
-    def _of_forcing(self, command: Command, time: float) -> Refusal | None:
-        forcings = [self._now_acting().forcing(it, time, self._state.outcome_of) for it in parameters_set_by(command)]
+    def _of_forcing(self, command: Command, guard: Guard) -> Refusal | None:
+        """The ranks test this again, since a command that is to end a forcing may yet be rejected."""
+        if not (places := may_meet_forcings(command, guard.based_on is not None)):
+            return None
+        acting = self._now_acting()
+        parameters = places if all([name for _, name in places]) else [it for it in acting.moves if is_among(it, places)]
+        forcings = [acting.forcing(it, guard.time, self._state.outcome_of) for it in parameters]
         if not (others := {it.index: it for it in forcings if it and it.user != command.user}):
             return None
         first = others[min(others)]
-        why = f"{first.user} is forcing {first.parameter[1]} of {name_in(first.parameter[0])} by command {first.index}"
-        return Refusal(Conflict.code, f"{why}; give override to end that", None, tuple(sorted(others)[:ENTRIES_MAX]))
+        why = forced_by(first.user, first.parameter, first.index)
+        return Refusal(Conflict.code, why, None, tuple(sorted(others)[:ENTRIES_MAX]))
 
     def _of_cancelling(self, command: Command) -> Refusal | None:
         move = self._now_acting().cancellable(command.args["index"])
@@ -158,7 +172,20 @@ def _written_since(found: list[int], cancel: int = 0) -> Refusal:
     if cancel:
         why = f"command {found[0]} may write to the same place until its cancel, command {cancel}, has applied"
         found = [*found[: ENTRIES_MAX - 1], cancel]
-    return Refusal(Conflict.code, f"{why}; look again, and then decide", None, tuple(found[:ENTRIES_MAX]))
+    return Refusal(Conflict.code, why + _LOOK_AGAIN, None, tuple(found[:ENTRIES_MAX]))
+
+
+def _with_cure(refusal: Refusal, vague: int, before: Refusal | None) -> Refusal:
+    """A newer reply may have the same index, so a loop that looks again would conflict for ever. It gets an error."""
+    if not refusal.message.endswith(_LOOK_AGAIN) or refusal.entries[-1] > vague:
+        return refusal
+    why = (
+        f"based_on doesn't tell whether its reply shows what command {refusal.entries[0]} has written to the same "
+        f"place, since several replies have the index {vague}. Give the reply itself, or its INDEX@STEP@ATTEMPT"
+    )
+    if before and before.message == why:
+        return Refusal(BadRequest.code, why)
+    return Refusal(Conflict.code, why, None, refusal.entries)
 
 
 def _preceding(body: bytes, schedules: list[Deferred]) -> bytes | Refusal:

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import aclosing
 from typing import Generic, TypeVar
 
+from livesteer.log.footprints import summary_of
 from livesteer.log.records import Damaged, Record, decode_record
 from livesteer.log.state import ACTIONS_MAX, State, StoredAnswer
 from livesteer.log.store import Store
@@ -167,6 +168,14 @@ class History:
     def recent(self, indices: list[int]) -> list[Entry]:
         """Those of these entries that are in memory."""
         return self._entries.cached(indices)
+
+    def earliest_step(self, index: int) -> tuple[int, float | None]:
+        """No reply with this index is of an earlier step, which has that model time. It reads only what is in memory."""
+        for outcome in map(self.state.amend, self._outcomes.cached([index])):
+            is_known = outcome.step is not None and outcome.status != "skipped"
+            return (outcome.step or 0, outcome.time) if is_known else (-1, None)
+        steps = [summary_of(it.body).command.after_step for it in self._entries.cached([index])]
+        return max(filter(None, steps), default=-1), None
 
     def is_recent(self, index: int) -> bool:
         state, entries, outcomes = self.state, self._entries, self._outcomes

@@ -227,7 +227,9 @@ class Draft:
         if not submission.guard:
             return submission.body
         assert self._referee
-        return self._referee.judge(submission.body, submission.guard)
+        known = self.state.clients.get(submission.client)
+        before = known.refusals.get(submission.seq - 1) if known else None
+        return self._referee.judge(submission.body, submission.guard, before)
 
     def save(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
         """Saves the outcomes of entries that extend the saved prefix, and the revisions and actions that are news."""

@@ -99,6 +99,8 @@ class Command(Struct, frozen=True, omit_defaults=True):
     precedes: tuple[
         int, ...
     ] = ()  # Its basis lacks these schedules' actions, so it is rejected unless they still wait.
+    # It is rejected if another user is forcing one of these, which are as `model.footprint.may_meet_forcings` has them.
+    spares: tuple[tuple[str, str], ...] = ()
 
     @property
     def kinds(self) -> frozenset[str]:
@@ -250,6 +252,7 @@ class Plan(Struct):
     command: Command  # that has set the parameter to its present value
     times: bytes
     values: bytes
+    user: str = ""  # Others may end it only on purpose. It has none once its last point is reached, or before format 7.
 
     @property
     def place(self) -> tuple[str, str]:
@@ -365,6 +368,13 @@ def cure_for(indices: list[int], is_replay: bool = False) -> str:
     if is_replay:
         return f"leave that out with skip=[{listed}], or accept it with revise=[{listed}] or LIVESTEER_REVISE={listed}"
     return f"accept that with `livesteer branch NEW_DIR --take-over`, to which `--skip {listed}` may be added"
+
+
+def parts_done(cause: Cause | None, part: int, undone: bool) -> int:
+    """How many of a failed entry's commands have run, and stay so. One whose reaction has raised is among them."""
+    if undone:
+        return 0
+    return (part or 1) if cause is Cause.REACTION else (part or 1) - 1
 
 
 def held_until(holds: Iterable[Hold], index: int) -> int:

@@ -6,10 +6,11 @@ It reads only the logged command, so it gives the same answer in every gateway, 
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import Any, NamedTuple
 
 from livesteer.model.entries import ALARM, Command
+from livesteer.model.spec import name_in
 
 Box = tuple[float, ...]  # The low corner and then the high corner, each with x, y and z.
 EVERYWHERE: Box = (-math.inf,) * 3 + (math.inf,) * 3
@@ -57,6 +58,23 @@ def parameters_set_by(command: Command) -> list[tuple[str, str]]:
     return [(it.key, it.name) for it in writes if it.name is not None and it.box is None]
 
 
+def may_meet_forcings(command: Command, has_basis: bool) -> list[tuple[str, str]]:
+    """The parameters whose forcings are in its way. The name "" stands for all those of a handler's object."""
+    of_handlers = [(it.key, "") for it in command.of_objects if has_basis and not it.builtin]
+    return list(dict.fromkeys(parameters_set_by(command) + of_handlers))
+
+
+def is_among(parameter: tuple[str, str], places: Container[tuple[str, str]]) -> bool:
+    """`places` are from `may_meet_forcings`."""
+    return parameter in places or (parameter[0], "") in places
+
+
+def forced_by(user: str, parameter: tuple[str, str], index: int) -> str:
+    """Why a command that meets another user's forcing is refused."""
+    key, name = parameter
+    return f"{user} is forcing {name} of {name_in(key)} by command {index}; give override to end that"
+
+
 def is_line(region: Any) -> bool:
     return isinstance(region, dict) and region.get("type") in ("LineString", "MultiLineString")
 
@@ -87,5 +105,6 @@ def _writes_of(command: Command) -> list[Write]:
     if command.name == "set" and not (isinstance(args.get("field"), str) and "value" in args and "region" in args):
         return [Write(command.key, name, None) for name in (*args, *uploaded)]
     by_id = args.get("ids") is not None or "ids" in uploaded
-    box = None if by_id else box_of(args.get("region"), command.margin)
+    reach_is_unknown = args.get("resample") in ("max", "min") and not command.margin  # It is from before format 6.
+    box = None if by_id or reach_is_unknown else box_of(args.get("region"), command.margin)
     return [Write(command.key, args.get("field"), box or EVERYWHERE)]

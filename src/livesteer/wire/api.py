@@ -377,7 +377,7 @@ class Submit(Message):
     # It is refused as a conflict if a write with a higher index than this overlaps it.
     based_on: Annotated[int, Meta(ge=0, le=2**62)] | None = None
     based_on_attempt: int = 0  # That index is from a reply of this attempt, which a restore may have left behind.
-    # These are that reply's too. They tell which schedules and forcings it has seen act. By default `seen` does.
+    # These are that reply's too. They tell which schedules and forcings it has seen act.
     based_on_step: Step | None = None
     based_on_time: float | None = None
     overlooks_own: bool = False  # If True, its own user's writes are no conflict.
