@@ -25,7 +25,7 @@ from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout
 from livesteer.model.region import Line, Region
 from livesteer.model.remote import Remote
-from livesteer.model.shortfall import Shortfall
+from livesteer.model.shortfall import Shortfall, Tally
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.staggering import stagger_of
 
@@ -45,6 +45,7 @@ class Staged(NamedTuple):
     blocks: Callable[[], Sequence[PatchCells | swept.Swept] | None] = lambda: (
         None
     )  # finds its cells, unless it writes whole rows
+    tally: Tally | None = None
 
     @property
     def writes(self) -> bool:

@@ -10,7 +10,7 @@ import struct
 
 from livesteer.frames.fence import fence
 from livesteer.model.entries import BACKLOG_MAX, FATES, Cause
-from livesteer.model.shortfall import Shortfall
+from livesteer.model.shortfall import Shortfall, Tally
 from livesteer.wire import codec
 from livesteer.wire.receipts import Receipt
 
@@ -27,7 +27,8 @@ _TEXTS_AT = _STARTS[1] + KEPT[1] * _ROW.size
 _NUMBERS = {fate: number for number, fate in enumerate(FATES)}
 _CAUSES = (None, *Cause)
 _UNTROUBLED = (-1, -1, 0, 0, 0)
-_decode_text = codec.decoder(tuple[bytes, tuple[str, ...] | None, Shortfall | None, tuple[float, ...], int]).decode
+_Facts = tuple[bytes, tuple[str, ...] | None, Shortfall | None, tuple[float, ...], int, tuple[Tally, ...]]
+_decode_text = codec.decoder(_Facts).decode
 BYTES = _TEXTS_AT + _TEXTS_BYTES
 
 
@@ -43,7 +44,7 @@ class ReceiptRings:
             at, time = _place(it.series, it.number), math.inf if it.time is None else it.time
             pieces = it.pieces and min(max(it.pieces, 0), 2**31 - 1)
             own, first, cause, length, text_at = _UNTROUBLED
-            if it.raised or it.cause or it.error or it.shortfall or it.positions:
+            if it.raised or it.cause or it.error or it.shortfall or it.positions or it.tallies:
                 (own, first), cause, (length, text_at) = _raised(it), _CAUSES.index(it.cause), self._write_text(it)
             row = it.index, it.hash, it.step, time, pieces, own, first, _flags(it), cause, length, text_at
             words[at // _NUMBER_BYTES] = 0
@@ -58,10 +59,10 @@ class ReceiptRings:
 
     def _write_text(self, it: Receipt) -> tuple[int, int]:
         """Its label comes first, so a text that has been overwritten is never taken for this one."""
-        if not (it.error or it.shortfall or it.positions):
+        if not (it.error or it.shortfall or it.positions or it.tallies):
             return 0, 0
         error = it.error.encode(errors="replace")[:_ERROR_BYTES_MAX]
-        facts = error, it.changed, it.shortfall, it.positions, it.dealt
+        facts = error, it.changed, it.shortfall, it.positions, it.dealt, it.tallies
         text = f"{it.series}.{it.number} ".encode() + codec.encode(facts)
         at = self._text_at if self._text_at + len(text) <= BYTES else _TEXTS_AT
         self._text_at = at + len(text)
@@ -82,7 +83,7 @@ class ReceiptRings:
         receipt.closing, receipt.revises = bool(flags & _CLOSING), bool(flags & _REVISES)
         if length and (text := self._steady(text_at, length)).startswith(label := f"{series}.{number} ".encode()):
             facts = _decode_text(text[len(label) :])
-            error, receipt.changed, receipt.shortfall, receipt.positions, receipt.dealt = facts
+            error, receipt.changed, receipt.shortfall, receipt.positions, receipt.dealt, receipt.tallies = facts
             receipt.error = error.decode(errors="ignore")
         return receipt
 

@@ -143,7 +143,9 @@ class Referee:
         if not (places := may_meet_forcings(command, guard.based_on is not None)):
             return None
         acting = self._now_acting()
-        parameters = places if all([name for _, name in places]) else [it for it in acting.moves if is_among(it, places)]
+        parameters = (
+            places if all([name for _, name in places]) else [it for it in acting.moves if is_among(it, places)]
+        )
         forcings = [acting.forcing(it, guard.time, self._state.outcome_of) for it in parameters]
         if not (others := {it.index: it for it in forcings if it and it.user != command.user}):
             return None

@@ -170,7 +170,7 @@ class History:
         return self._entries.cached(indices)
 
     def earliest_step(self, index: int) -> tuple[int, float | None]:
-        """No reply with this index is of an earlier step, which has that model time. It reads only what is in memory."""
+        """No reply with this index is of an earlier step, which has that model time. It reads only from memory."""
         for outcome in map(self.state.amend, self._outcomes.cached([index])):
             is_known = outcome.step is not None and outcome.status != "skipped"
             return (outcome.step or 0, outcome.time) if is_known else (-1, None)

@@ -189,11 +189,12 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     undone: bool = False  # the built-in commands before that one were taken back
     ranks_in_all: int = 0  # if the solver's code raised: how many ranks that attempt had
     changed: tuple[str, ...] | None = None  # if it failed: each "object.field" that it has left edited, on any rank
-    shortfall: Shortfall | None = None  # if it was partial, and all ranks were heard
+    shortfall: Shortfall | None = None  # if it lost any of its input, and all ranks were heard
     undecided: bool = False  # only the step is known, since a rank died before they had compared their fates
     reached: int = 0  # a digest of where the points were that it chose by id, unless their ids are known to last
     positions: tuple[float, ...] = ()  # of those points if they are few, as x, y and z for each
     dealt: int = 0  # if it failed: a digest of which rank had which patches, cells and points
+    agreed: Fate | None = None  # its fate on the ranks, if only the sum of their tallies has made it partial
 
     def reaches_others(self, other: Outcome) -> bool:
         return bool(self.reached and other.reached) and self.reached != other.reached
@@ -208,7 +209,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
         if self.reaches_others(other):
             return False
         if self.status != "failed" or other.status != "failed":
-            return self.status == other.status
+            return (self.agreed or self.status) == (other.agreed or other.status)
         if self.part and other.part and (self.part, self.undone) != (other.part, other.undone):
             return False
         if None in (self.cause, other.cause):
@@ -221,7 +222,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
         return not self.has_ranks_like(other) or self.ranks[:named] == other.ranks[:named]
 
     def as_skipped(self) -> Outcome:
-        return replace(self, status="skipped", pieces=0, ranks=(), error="", revised=False)
+        return replace(self, status="skipped", pieces=0, ranks=(), error="", revised=False, agreed=None)
 
     @property
     def subject(self) -> str:

@@ -1,8 +1,20 @@
-"""How far a write fell short of its input."""
+"""How far a write fell short of its input.
+
+A rank knows at once of a cell that falls far short. But only the sum of all ranks' `Tally` shows what share of the
+whole write is lost, so that is judged where their receipts have been added up.
+"""
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+from operator import add
+
 from msgspec import Struct
+from msgspec.structs import astuple
+
+NOTABLE = 0.01  # A write that loses more than this share is partial.
+FAINT = 1e-4  # Nearly every sum of floats rounds, so rounding by less than this share is not reported.
+_NOISE = 1e-9  # An integral can't be worked out more exactly than to this share.
 
 
 class Shortfall(Struct, frozen=True, gc=False):
@@ -13,7 +25,7 @@ class Shortfall(Struct, frozen=True, gc=False):
     """
 
     clipped: int = 0  # The field's limit stopped the sum.
-    rounded: int = 0  # The field's type changed the increment by more than 1%.
+    rounded: int = 0  # The field's type changed the increment.
     nonfinite: int = 0  # The old value is NaN or infinite, and so it stayed.
     straddling: int = 0  # The edge of a scattered array runs through the cell.
     asked: float = 0.0
@@ -41,4 +53,59 @@ class Shortfall(Struct, frozen=True, gc=False):
         ]
         listed = "; ".join(f"{count} {'value' if count == 1 else 'values'} {cause}" for count, cause in causes if count)
         totals = f". Together they got {self.changed:.6g} of the {self.asked:.6g} that was asked"
-        return listed + totals * bool(self.asked or self.changed)
+        return listed + totals if self.asked or self.changed else listed
+
+
+class Tally(Struct, frozen=True, array_like=True, gc=False):
+    """What one write has lost on some ranks, however little."""
+
+    part: int = 0  # This is its place in its group, if it has one.
+    straddling: int = 0  # So many cells on an array's edge
+    edge_asked: float = 0.0  # were to get this integral,
+    edge_changed: float = 0.0  # and have got this.
+    misplaced: float = 0.0  # The difference is this share of the array's. A gain is negative.
+    rounded: int = 0  # So many sums
+    sums_asked: float = 0.0  # were to add this much,
+    sums_changed: float = 0.0  # and have added this much.
+    missing: float = 0.0  # They are off by so much in all,
+    size: float = 0.0  # and the write's increments have this size in all. Both are weighted by the cells' areas.
+
+    def __add__(self, other: Tally | None) -> Tally:
+        if other is None:
+            return self
+        return Tally(self.part, *map(add, astuple(self)[1:], astuple(other)[1:]))
+
+    @property
+    def is_notable(self) -> bool:
+        return abs(self.misplaced) + self._share_rounded > NOTABLE + _NOISE
+
+    @property
+    def shortfall(self) -> Shortfall | None:
+        found = None
+        if abs(self.misplaced) > _NOISE:
+            found += Shortfall(straddling=self.straddling, asked=self.edge_asked, changed=self.edge_changed)
+        if self._share_rounded > FAINT:
+            found += Shortfall(rounded=self.rounded, asked=self.sums_asked, changed=self.sums_changed)
+        return found
+
+    @property
+    def _share_rounded(self) -> float:
+        return self.missing / self.size if self.size else 0.0
+
+
+def added_up(tallies: Iterable[Tally]) -> tuple[Tally, ...]:
+    """One for each part, in order. One write's gain must not hide another's loss."""
+    by_part: dict[int, Tally] = {}
+    for it in tallies:
+        by_part[it.part] = it + by_part.get(it.part)
+    return tuple([it for _, it in sorted(by_part.items())])
+
+
+def shortfall_of(known: Shortfall | None, tallies: Iterable[Tally]) -> Shortfall | None:
+    """`known` is what the ranks have found at once. A tally adds to that only a notable loss of another kind."""
+    found = known
+    for it in tallies:
+        is_news = not known or (it.is_notable and not (known.straddling or known.rounded or known.clipped))
+        if is_news and it.shortfall:
+            found = it.shortfall + found
+    return found

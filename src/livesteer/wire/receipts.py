@@ -8,9 +8,10 @@ That series also carries revisions: an entry whose outcome is saved gets a recei
 from __future__ import annotations
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.model.entries import FATES, Cause, Fate, Outcome
-from livesteer.model.shortfall import Shortfall
+from livesteer.model.shortfall import Shortfall, Tally, added_up, shortfall_of
 
 ENTRIES, ACTIONS = SERIES = (0, 1)
 _RANKS_NAMED_MAX = 64
@@ -44,6 +45,7 @@ class Receipt(Struct, array_like=True, gc=False):
     reached: int = 0
     positions: tuple[float, ...] = ()
     dealt: int = 0
+    tallies: tuple[Tally, ...] = ()
     closing: bool = False
     revises: bool = False
     cost_s: float = 0.0  # The command held no rank for longer than this.
@@ -65,9 +67,22 @@ class Receipt(Struct, array_like=True, gc=False):
         self.changed = other.changed if self.changed is None else self.changed
         if other.shortfall:
             self.shortfall = other.shortfall + self.shortfall
+        if other.tallies:
+            self.tallies = added_up(self.tallies + other.tallies)
 
     def outcome(self, whole: bool) -> Outcome:
-        """`whole` says that every rank has been added."""
+        """`whole` says that every rank has been added. Only then can a write's loss be judged."""
+        outcome = self._as_agreed(whole)
+        has_written = self.fate in ("applied", "partial") or (self.fate == "missed" and self.part)
+        if not (whole and has_written and (shortfall := shortfall_of(outcome.shortfall, self.tallies))):
+            return outcome
+        if self.fate == "partial":
+            return replace(outcome, shortfall=shortfall, error=self.error or str(shortfall))
+        if short := [it.part for it in self.tallies if it.is_notable]:
+            outcome = replace(outcome, status="partial", agreed=self.fate, part=short[0], error=str(shortfall))
+        return replace(outcome, shortfall=shortfall)
+
+    def _as_agreed(self, whole: bool) -> Outcome:
         error = self.error
         if self.fate == "rejected" and not error:
             error = "it was refused, and the reason was lost among too many others"
