@@ -1,34 +1,13 @@
 """A variable is served as the model means it, or is left out with the reason."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
 import livesteer
 from livesteer.bmi.variables import declare
+from tests.bmi.models import DEPTHS, raster
 from tests.commands.ranks import Ranks
 from tests.support.bmi.command import steered
-
-DEPTHS = np.arange(1.0, 13)
-
-
-def raster(values=DEPTHS, **habits):
-    """Three rows of four nodes, 10 apart, from (500, 200)."""
-    functions = {
-        "output_var_names": lambda: ["depth"],
-        "var_type": lambda _: values.dtype.name,
-        "var_itemsize": lambda _: values.itemsize,
-        "var_nbytes": lambda _: values.nbytes,
-        "var_grid": lambda _: 0,
-        "value": lambda _, buffer: np.copyto(buffer.view(np.uint8), values.view(np.uint8)),  # as C would
-        "grid_type": lambda _: "uniform_rectilinear",
-        "grid_rank": lambda _: 2,
-        "grid_shape": lambda *_: np.array([3, 4]),
-        "grid_spacing": lambda *_: np.array([10, 10]),
-        "grid_origin": lambda *_: np.array([200, 500]),
-    }
-    return SimpleNamespace(**{f"get_{name}": it for name, it in (functions | habits).items()})
 
 
 def declared(model):

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import traceback
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from typing import Any, NamedTuple
 
@@ -13,15 +13,17 @@ from msgspec.structs import replace
 
 from livesteer.bmi.calls import filled, optional
 from livesteer.bmi.grids import TYPES, Grid
-from livesteer.compat.rules import rules_of
+from livesteer.compat.rules import Rules, rules_of
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, Param
+from livesteer.rank.objects.drafts import changes
 from livesteer.rank.steering import Steering
 
 _GRIDLESS = ("scalar", "vector", "none")
 _UNSIZED = {"float": "f8", "real": "f4", "double precision": "f8", "int": "i8", "long": "i8", "integer": "i4"}
 _VALID = "{}__valid"  # the field that is 0 where a variable is masked
 _ROUNDING = 5e-7  # A model may convert a value's unit, and keep it in 32 bits.
+_NO_CELLS = np.empty(0, np.intc)
 _SUFFIXES = {"node": "", "edge": "_edges", "face": "_faces"}
 
 
@@ -41,10 +43,10 @@ def unit_from(model: Any, function: str, *arguments: Any) -> str:
     return "" if unit == "none" else unit
 
 
-def _has_new_rules(steering: Steering) -> bool:
+def _rules(steering: Steering) -> Rules:
     """Of the running command or series. One of an earlier format must be repeated as it ran."""
     plan = steering._commands._plans.held.get(steering.index)
-    return rules_of(plan.command.format if plan else steering.log_format).accounts_for_cells
+    return rules_of(plan.command.format if plan else steering.log_format)
 
 
 def _dtype_of(model: Any, name: str) -> np.dtype:
@@ -71,6 +73,8 @@ class Variable:
         self._steering = steering
         self._model = model
         self._sent: _Sent | None = None
+        self._changed = _NO_CELLS  # The writes of the step `_changed_at` have changed the cells with these indices.
+        self._changed_at = -1
         self.name = name
         self.is_input = is_input
         self.dtype = _dtype_of(model, name)
@@ -96,7 +100,7 @@ class Variable:
         if not (self._sent and self._steering._commands.applying):
             return values
         sent, own = self._sent.values, np.ma.getdata(values)
-        if _has_new_rules(self._steering):
+        if _rules(self._steering).accounts_for_cells:
             own = np.where(np.isclose(own, sent, rtol=_ROUNDING, atol=0), sent, own)
         differs = own != sent
         self._sent.unproved[~differs] = False
@@ -117,21 +121,44 @@ class Variable:
         return np.flip(~np.ma.getmaskarray(self._ask()).reshape(shape), falling).astype(np.uint8, order="C")
 
     def set(self, values: Any, falling: tuple[int, ...] = ()) -> None:
-        if np.size(values) != self.size:
-            raise ValueError(f"it has {self.size} values, not {np.size(values)}")
-        values = np.flip(np.array(values, self.dtype), falling).ravel()
+        asked = self._ask()
+        if np.size(values) != len(asked):
+            raise ValueError(f"it has {len(asked)} values, not {np.size(values)}")
+        values, own = np.flip(np.array(values, self.dtype), falling).ravel(), self._as_sent(asked)
         if self.dtype.kind == "f":
             sent = values.copy()
             under: Any = np.nan
             if self.has_mask:  # NaN stands for what the model had under its mask, also when a write is put back.
-                own = self._as_sent(self._ask())
                 under = np.where(np.ma.getmaskarray(own), np.ma.getdata(own), self._sent.under if self._sent else under)
                 values = np.where(np.isnan(values), under, values)
             self._sent = _Sent(self._steering.step, sent, ~np.isnan(sent), under)
-        self._model.set_value(self.name, values)
+        if not self._set_changed(values, np.ma.getdata(own), np.ma.getdata(asked)):
+            self._model.set_value(self.name, values)
+
+    def _set_changed(self, values: np.ndarray, own: np.ndarray, asked: np.ndarray) -> bool:
+        """Send only the cells that differ from `own`, since `get_value` may show a mark in place of what others hold.
+
+        False if the model can't take them so. Many have a `set_value_at_indices` that does nothing, or only raises.
+        """
+        may_send_part = self.grid is not None and _rules(self._steering).sends_changed_cells
+        if not (may_send_part and hasattr(self._model, "set_value_at_indices")):
+            return False
+        earlier = self._changed if self._changed_at == self._steering.step else _NO_CELLS
+        indices = np.union1d(earlier, changes(own, values)).astype(np.intc)
+        self._changed, self._changed_at = indices, self._steering.step
+        if len(indices) == len(values):
+            return False
+        with suppress(Exception):
+            self._model.set_value_at_indices(self.name, indices.copy(), values[indices])
+        now = np.ma.getdata(self._ask())
+        has_them = np.allclose(now[indices], values[indices], rtol=_ROUNDING, atol=0, equal_nan=True)
+        return bool(has_them or len(changes(asked, now)))
 
     def as_value(self) -> Any:
-        return self.get(1).item() if self.size == 1 else self.get()
+        values = self.get()
+        if self.size == 1 and len(values) != 1:
+            raise UsageError(f"it had one value at the first step, and now has {len(values)}")
+        return values.item() if self.size == 1 else values
 
     def as_param(self) -> Param:
         limits: Any = np.iinfo if self.dtype.kind in "iu" else np.finfo if self.dtype == np.float32 else None
@@ -157,8 +184,16 @@ class Scalars:
         self.fetch()
 
     def fetch(self) -> None:
+        """A variable that can't be read has no value for now, and the status says why."""
+        problems = []
         for it in self._variables:
-            self._parameters[it.name] = self._fetched[it.name] = it.as_value()
+            try:
+                value = it.as_value()
+            except Exception as error:
+                value = None
+                problems.append(f"{it.name} is not shown: {_explained(error)}")
+            self._parameters[it.name] = self._fetched[it.name] = value
+        self._steering._publisher.report(f"bmi values {self._parameters.key}", "; ".join(problems))
 
     def report(self) -> None:
         """List each series that the model has refused as a problem, until it is cancelled or replaced."""
@@ -168,24 +203,39 @@ class Scalars:
 
     def send(self) -> None:
         """Those that a command or a series has set, even to their present values. Each series has a call of its own."""
-        commands, owner = self._steering._commands, self._parameters.spec.name
-        named = self._steering._publisher.bindings.edited if _has_new_rules(self._steering) else ()
+        commands, owner, rules = self._steering._commands, self._parameters.spec.name, _rules(self._steering)
+        named = self._steering._publisher.bindings.edited if rules.accounts_for_cells else ()
+        sent = []
         try:
             for it in self._variables:
                 new = self._parameters[it.name]
-                if f"{owner}.{it.name}" in named or not np.array_equal(new, self._fetched[it.name], equal_nan=True):
+                if f"{owner}.{it.name}" in named or not _is_same(new, self._fetched[it.name]):
+                    sent.append(it)
                     it.set(new)
                     if not np.array_equal(it.get(), np.array(new, it.dtype).ravel(), equal_nan=True):
                         raise ValueError("get_value does not give what set_value was given")
         except Exception as error:
             refusal = f"the model did not take {it.name}: {error!r}"
-            if commands.index in commands._plans.held:
+            if rules.resends_old_values:
+                self._put_back(sent)
+            if is_series := commands.index in commands._plans.held:
                 self._refusals.setdefault(commands.index, f"at step {self._steering.step}, {refusal}")
-            if commands._acting not in commands._plans.held:  # A series' later steps have no outcome that could fail.
+            if not (is_series if rules.lists_refused_series else commands._acting in commands._plans.held):
                 raise ModelRefused(refusal) from error
         finally:
             self.fetch()
             self.report()
+
+    def _put_back(self, variables: list[Variable]) -> None:
+        """The model may have taken some of a refused command's values, or be holding them for its next update."""
+        for it in variables:
+            if (before := self._fetched[it.name]) is not None:
+                with suppress(Exception):
+                    it.set(before)
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    return one is other if one is None or other is None else np.array_equal(one, other, equal_nan=True)
 
 
 def declare(steering: Steering, model: Any, say: Callable[[str], object], **options: Any) -> list[Scalars]:

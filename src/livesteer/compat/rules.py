@@ -33,6 +33,10 @@ class Rules:
         self.series_by_own_clocks = self.series_name_reactions = number >= 6
         # An action has no price only if the cost of one of its handlers is unknown.
         self.prices_actions = number >= 6
+        # A setter gets the old values after a failure even if it seems to have taken none, and a failed series ends.
+        self.resends_old_values = self.ends_failed_series = number >= 7
+        # A BMI model is sent only the cells that have changed, and its refusal of a series' value fails no command.
+        self.sends_changed_cells = self.lists_refused_series = number >= 7
 
 
 rules_of = cache(Rules)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import sys
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -10,7 +12,7 @@ from hypothesis import strategies as st
 from livesteer import BadRequest
 from livesteer.model.entries import Command, Plan
 from livesteer.rank.commands.plans import value_at
-from tests.support import wait_until
+from tests.support import SOLVERS, wait_until
 from tests.support.basin import basin, cluster_of, http, replayed, shell
 
 TIMES = np.arange(100_000) * 0.7
@@ -84,3 +86,13 @@ def test_what_cannot_be_followed_or_paused_is_refused_before_it_is_logged(tmp_pa
             with pytest.raises(BadRequest, match="--allow-pause"):
                 call()
         assert run.history() == [] and not run.status().may_pause
+
+
+def test_a_series_whose_command_has_failed_does_not_run(start_cluster):
+    cluster = start_cluster(nodes=1, ranks=1, command=[sys.executable, SOLVERS / "refusing_reaction.py"])
+    with cluster.connect(timeout=60) as run:
+        outcome = run["sea"].follow("tide", [0, 1e6], [1, 1e6]).wait()
+        assert outcome.status == "failed"
+        first = run["sea"].values()
+        later = wait_until(lambda: (it := run["sea"].values()).step > first.step + 3 and it)
+        assert later.value == first.value

@@ -988,7 +988,10 @@ class Commands:
         if refused := self._applier.vet_action(command.parts, self._plans.objection(plan)):
             return refused
         self._plans.add(index, plan)
-        return self._move_plan(index, time, anyway=True)
+        result = self._move_plan(index, time, anyway=True)
+        if result.fate == "failed" and rules_of(command.format).ends_failed_series:
+            self._plans.remove(index)
+        return result
 
     @property
     def _given_time(self) -> float | None:

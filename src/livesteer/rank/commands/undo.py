@@ -135,12 +135,16 @@ class Originals:
 
     def put_back_cells(self) -> bool:
         for field, _, before in reversed(self._writes):
-            storage = field.owner.array(field.name)
+            owner, storage = field.owner, field.owner.array(field.name)
             for part, cells in before:
                 now, bits = part.read(storage), f"u{cells.itemsize}"
-                if (now.view(bits) != cells.view(bits)).any():  # A setter that has taken nothing is not asked again.
+                if (now.view(bits) != cells.view(bits)).any():
                     now[...] = cells
                     part.write(storage, now)
+                elif owner.rules.resends_old_values and owner.bound[field.name].setter:
+                    # The setter may be holding the failed write for its next step. One that raises holds nothing.
+                    with suppress(Exception):
+                        part.write(storage, now)
         return True
 
     def put_back_values(self) -> None:

@@ -1,0 +1,77 @@
+"""A BMI model gets what a command has written and nothing else, and a command that has failed leaves no trace."""
+
+import numpy as np
+import pytest
+
+from livesteer.bmi.variables import declare
+from tests.bmi.models import DEPTHS, raster
+from tests.commands.ranks import Ranks
+
+WEST = (495, 195, 505, 225)  # the first node of each row
+
+
+def commanded(model):
+    def declared(steering, rank):
+        declare(steering, model, print, crs=None, time_unit="s")
+        steering._commands.applying = True
+        (target,) = steering._commands.targets.values()
+        return target
+
+    return Ranks(declared)
+
+
+def with_inputs(held, **habits):
+    """The model's variables are those of `held`."""
+    functions = {"value": lambda name, _: held[name].copy(), "input_var_names": lambda: list(held)}
+    return raster(output_var_names=tuple, **functions | habits)
+
+
+@pytest.mark.parametrize("has_indices", [False, True])
+@pytest.mark.parametrize("location", ["node", "none"])
+@pytest.mark.parametrize(("rules", "is_put_back"), [(7, True), (6, False)])
+def test_a_failed_write_does_not_wait_for_the_next_update(rules, is_put_back, location, has_indices):
+    coming = DEPTHS.copy()
+    model = with_inputs({"depth": DEPTHS}, var_location=lambda _: location)
+    model.set_value = lambda _, new: np.copyto(coming, new)
+    if has_indices:
+        model.set_value_at_indices = lambda _, indices, new: coming.put(indices, new)
+    ranks = commanded(model)
+    if location == "node":
+        assert ranks.apply(ranks.command("add", field="depth", value=10, region=WEST), rules=rules).fate == "failed"
+    else:
+        with pytest.raises(Exception, match="did not take depth"):
+            ranks.apply(ranks.command("set", depth=DEPTHS + 10), rules=rules)
+    assert np.array_equal(coming, DEPTHS) == is_put_back
+
+
+def test_one_refused_value_takes_back_the_others_of_its_command():
+    held = {"depth": DEPTHS.copy(), "fixed": DEPTHS}
+    model = with_inputs(held, var_location=lambda _: "none")
+    model.set_value = lambda name, new: name == "fixed" or np.copyto(held[name], new)
+    with pytest.raises(Exception, match="did not take fixed"):
+        commanded(model).run("set", depth=DEPTHS + 1, fixed=DEPTHS + 1)
+    assert np.array_equal(held["depth"], DEPTHS)
+
+
+@pytest.mark.parametrize(("rules", "hidden"), [(7, 12), (6, -9999)])
+def test_a_mark_that_get_value_shows_is_not_written_back(rules, hidden):
+    held = DEPTHS.copy()
+    model = with_inputs({"depth": held}, value=lambda *_: np.append(held[:-1], -9999))
+    model.set_value = lambda _, new: np.copyto(held, new)
+    model.set_value_at_indices = lambda _, indices, new: held.put(indices, new)
+    ranks = commanded(model)
+    assert ranks.apply(ranks.command("add", field="depth", value=100, region=WEST), rules=rules).fate == "applied"
+    assert held.tolist() == [101, 2, 3, 4, 105, 6, 7, 8, 109, 10, 11, hidden]
+
+
+def unimplemented(*_):
+    raise NotImplementedError
+
+
+@pytest.mark.parametrize("stub", [lambda *_: None, unimplemented])
+def test_a_model_whose_setter_by_indices_is_a_stub_gets_whole_arrays(stub):
+    held = DEPTHS.copy()
+    model = with_inputs({"depth": held})
+    model.set_value, model.set_value_at_indices = lambda _, new: np.copyto(held, new), stub
+    assert commanded(model).run("add", field="depth", value=100, region=WEST).fate == "applied"
+    assert held[::4].tolist() == [101, 105, 109]
