@@ -6,7 +6,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from functools import lru_cache
-from time import monotonic, perf_counter
+from time import monotonic, thread_time
 from typing import Any
 
 from msgspec.structs import replace
@@ -172,7 +172,7 @@ class Answerer:
         """A service checks the frames that it reads, since it may choose an older one."""
         if frame and ask.key not in frame.keys:
             return b"", frame.ranks
-        began = perf_counter() - spent_s
+        began = thread_time() - spent_s
         try:
             partial, ranks = service(replace(ask, key=frame.keys[ask.key]) if frame else ask, codec.decode(ask.args))
         except Abort:
@@ -180,7 +180,7 @@ class Answerer:
         except VIEW_ERRORS as error:
             logger.debug("a service raised", exc_info=True)
             return batches.record(ask.number, None, error=blame(f"on {self._node}", error)), self._frames.ranks
-        return batches.record(ask.number, partial, cost_s=perf_counter() - began), ranks
+        return batches.record(ask.number, partial, cost_s=thread_time() - began), ranks
 
 
 @lru_cache(8)

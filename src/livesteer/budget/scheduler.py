@@ -10,6 +10,9 @@ go on the asker's own account, in one of three ledgers, and time pays the accoun
 
 The last two each get a sixth of the income even while prompt work could use it all.
 
+A cost is the greatest of any rank's, and among thousands of ranks one always stalls. So where a plan foresees the
+cost, an expensive reading of a cheap kind is charged only as far as it has raised that kind's weight.
+
 A crowd of connections keeps its user's account full, which would shut out that user's other clients. So while a user is
 being refused, a newcomer or a modest connection may borrow a little from that user's coming income.
 """
@@ -65,6 +68,8 @@ class Job(Struct, eq=False, gc=False):
     warm_up_s: float = 0.0
     # Its cost may leap with its arguments. If a cheap kind proves expensive, one more goes whatever its user then owes.
     may_leap: bool = False
+    # It is a query whose plan foresees its cost, which no command's guess does.
+    is_foreseen: bool = False
     # It is the second try of a request whose first has been charged as expensive, and so is not held back for that.
     is_retry: bool = False
     # Its connection is a newcomer, or asks for little, beside its user's crowd.
@@ -206,7 +211,9 @@ class Scheduler:
             self.weights.learn(job.kind, job.guess_s, cost_s, at_once=job.opaque)
             if is_in_doubt:
                 self.weights.note_leap(job.kind, job.guess_s)
-        if cost_s > job.cost_s and (_is_expensive(job, cost_s) or self._is_overdrawn(job)):
+        if job.is_foreseen and job.timed and job.tier is not EXPENSIVE and _is_expensive(job, cost_s):
+            cost_s = min(cost_s, self.weights.get(job.kind, job.guess_s) or job.cost_s)  # The rest was a rank's stall.
+        if cost_s > job.cost_s and (_is_expensive(job, cost_s) or (self._is_overdrawn(job) and not job.is_foreseen)):
             job.tier = EXPENSIVE  # A surprise must not use up the room of other users.
         self._charge(job, cost_s - job.cost_s)
         job.cost_s = cost_s

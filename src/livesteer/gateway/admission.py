@@ -109,7 +109,7 @@ class Admission:
         for item in flight.items:
             guess_s += item.plan.cost_s
             size += item.plan.reply_bytes
-        job = Job(caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque)
+        job = Job(caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque, is_foreseen=not flight.opaque)
         if not flight.builtin:
             job.warm_up_s, job.may_leap = _IMPORT_S, True
         job.is_retry = flight.tries == 1 and (flight.bill.job.tier is EXPENSIVE or flight.bill.job.is_retry)
