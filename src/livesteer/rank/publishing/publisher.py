@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 from time import monotonic, thread_time
@@ -28,6 +29,7 @@ from livesteer.wire import codec
 
 _HYSTERESIS = 2
 _BARE_S = 1e-4  # A frame with no copies takes at least so long, until later ones have been timed.
+_TIMES_KEPT = 32  # A spell of stalls spoils the times of fewer frames than this before frames are given up.
 _NAMED_BYTES_PER_S = 1e6  # how fast unannounced writes are looked for
 _LENT_CHECKED_MAX = 16
 _IMMUTABLE = (float, int, bool, str, type(None))
@@ -50,6 +52,8 @@ class Publisher:
         self._declared = self._changed = True  # since the catalogue was stored, and since the contents were encoded
         self._revision = 0
         self._bare_s = _BARE_S  # A frame takes so long, apart from its copied fields.
+        self._bare_times_s: deque[float] = deque(maxlen=_TIMES_KEPT)  # The latest frames took so long.
+        self._was_timed = False  # True if a frame has been timed since the last plan.
         self.may_name_lent = False  # if not, no frame names a lent array, and `writing` has nothing to do
         self.in_place = False  # The last frame names some array in place, or leaves out unread fields.
         self.binding_s = 0.0  # that the solver has spent on telling objects of its tables and arrays
@@ -192,8 +196,12 @@ class Publisher:
     def note_frame(self, spent_s: float, afresh: bool) -> None:
         """Learn what a frame takes apart from its copied fields. One slow frame says little."""
         bare_s = max(spent_s - sum([sum(it.costs.spent_s.values()) for it in self._showings.values()]), 0.0)
-        usual_s = self._bare_s
-        self._bare_s = max(bare_s, _BARE_S) if afresh else usual_s + (min(bare_s, 3 * usual_s + _BARE_S) - usual_s) / 6
+        self._bare_times_s.append(max(bare_s, _BARE_S))
+        self._was_timed = True
+        if afresh:
+            self._bare_s = min(self._bare_times_s)
+        else:
+            self._bare_s += (min(bare_s, 3 * self._bare_s + _BARE_S) - self._bare_s) / 6
 
     def expected_s(self, whole: bool = False) -> float:
         """What the next fresh frame will take, or a `whole` one."""
@@ -205,6 +213,9 @@ class Publisher:
 
         They have all fields if that takes only `free_s`. If nobody is watching, they are of use only with all.
         """
+        if self._bare_times_s and not self._was_timed:  # While no frame is kept, none can correct a stall's reading.
+            self._bare_s -= max(self._bare_s - min(self._bare_times_s), 0.0) / 4
+        self._was_timed = False
         had_all, now = not any([it.unread for it in self._showings.values()]), monotonic()
         has_all = not is_watched or self.expected_s(whole=True) <= free_s * (_HYSTERESIS if had_all else 1)
         for key, showing in self._showings.items():
