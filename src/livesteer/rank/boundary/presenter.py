@@ -201,7 +201,8 @@ class Presenter:
                 self._bound_s += binding_s * self.is_lazy
                 self.sensor.add(UPKEEP, lending_s)
             if editing_s := publisher.take_editing_s():
-                self.sensor.add(FRAMES, editing_s)
+                # While the ranks answer, only rare lasting frames name the arrays, and resting would save none of this.
+                self.sensor.add(FRAMES if self._rhythm.regular else UPKEEP, editing_s)
         if self._binding_clock:
             before, self._binding_s = self._binding_s, self._binding_clock()
             self.sensor.add(UPKEEP, self._binding_s - before)
