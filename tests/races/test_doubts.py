@@ -4,13 +4,14 @@ from __future__ import annotations
 
 from itertools import cycle
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
 from livesteer.client.gateways import SILENCE_S
 from livesteer.client.session import COPIES_MAX, COPIES_SHARE
 from livesteer.gateway import Gateway
+from livesteer.gateway.command_queue import CommandQueue
 from livesteer.model.errors import Overloaded
 from livesteer.wire import api
 from tests.races.support import acked, answered
@@ -165,3 +166,17 @@ def test_a_frozen_gateway_is_left_early_though_all_are_50_ms_away(boot, monkeypa
     user.ask()
     world.run(0.45)
     assert in_use(world, user) != first
+
+
+def test_a_command_whose_copy_died_with_a_gateway_is_settled_though_the_others_have_no_room_for_it(boot):
+    world = boot(gateways=3)
+    user = world.user("ann").ready()
+    acked(world, user.send())
+    with patch.object(CommandQueue, "offer", lambda _, caller, request: request.refuse(Overloaded("no room", 0.1))):
+        world.freeze(lost := in_use(world, user))
+        doubted = user.send(timeout_s=3)
+        world.run(0.05)
+        world.kill(lost)
+        world.start(lost)
+        world.until(lambda: doubted.refused or doubted.index, "the command is still in doubt", 15)
+    assert doubted.refused and isinstance(doubted.error, Overloaded)

@@ -11,6 +11,7 @@ whichever gateways the copies pass through, and this file only has to see that e
   is settled, and no new command is sent before then.
 - If every copy of the oldest command was refused on arrival, none can reach the log, so it may be refused here.
   Its number is then never filled, which also dooms all copies of its successors: they start afresh under a new name.
+  If some copy may yet reach the log, the command is withdrawn instead, and the log says which came first.
 - The log remembers a bounded number of clients. One that it has forgotten takes a new name too, and carries over
   only commands that can't have been logged under the old one.
 - A restored log can't vouch for names from before the restore. So a client that hears of one takes a new name unasked.
@@ -279,7 +280,7 @@ class Pipeline:
             if wait_s > OVERDUE_S:  # So long a wait is for an expensive command alone, and says nothing about the next.
                 self._calm_at = now
             self._refuse_oldest(order.setback or error)
-        elif not isinstance(error, Overloaded):
+        else:
             order.submit.void = True
 
     def _expire(self, order: PendingCommand, error: SteeringError) -> None:

@@ -5,6 +5,7 @@ is given. One timer serves all deadlines, and runs only while something is unans
 
 A query that is overdue at a live gateway is repeated at another, and new ones go there too. The rest stay until they
 are overdue themselves: they probably wait for a lost node, and every copy would be answered when it returns.
+A query is overdue after a third of its timeout, or after up to two thirds if whole replies usually take that long.
 A gateway that is left before it counts as silent may only be held up, so just a few of its queries are repeated then.
 
 A program that asks again after a refusal, without waiting as it was told to, has its queries refused here until then.
@@ -37,6 +38,8 @@ FLOOD_S = 0.02  # Three queries within this time are a flood. A slower client al
 CALLS_MAX = 16384
 # So many queries may be repeated on a doubt at once, and this share of them in the long run.
 COPIES_MAX, COPIES_SHARE = 16.0, 0.05
+_OVERDUE_WAITS = 1.5  # A query is overdue only after so many times the usual wait.
+_WAIT_KEPT = 0.99  # Each whole reply leaves this much of the usual wait, unless its own was longer.
 HOLD_S_MAX = 0.25  # After this long a gateway that refused a query is asked again, whatever it said.
 _QUERIES = frozenset((api.Query, api.QueryAll))
 
@@ -63,6 +66,7 @@ class PendingRequest:
     """A request that is safe to repeat. With no message, it only waits for a login."""
 
     __slots__ = (
+        "asked_at",
         "deadline",
         "error",
         "future",
@@ -79,6 +83,7 @@ class PendingRequest:
     def __init__(self, message: Any, future: asyncio.Future[Any], now: float, timeout_s: float) -> None:
         self.message = message
         self.future = future
+        self.asked_at = now
         self.timeout_s = timeout_s
         self.deadline = self.overdue_at = now + timeout_s
         self.links: list[Link] = []  # These links owe an answer.
@@ -122,6 +127,7 @@ class Session:
         self._asked_at = (-FLOOD_S, -FLOOD_S)  # The last two queries were asked at these times.
         self._refusal = ""  # The latest query to be refused was given this reason.
         self._retry_at = self._held_until = self._heedless_until = float("-inf")
+        self._usual_wait_s = 0.0  # Whole replies have lately taken up to so long.
         self._served: tuple[Link | None, int] = None, 0  # The latest whole reply came on this link, with this id.
 
     @property
@@ -239,7 +245,9 @@ class Session:
         call.links.append(link)
         link.send(message)
         if not (is_query and message.step_min >= 0):
-            call.overdue_at = now + max(OVERDUE_S_MIN, min(call.timeout_s, api.TIMEOUT_S_MAX) / 3)
+            third_s = min(call.timeout_s, api.TIMEOUT_S_MAX) / 3
+            usual_s = min(_OVERDUE_WAITS * self._usual_wait_s, 2 * third_s) if is_query else 0.0
+            call.overdue_at = now + max(OVERDUE_S_MIN, third_s, usual_s)
             call.trusts = link if is_query else None
 
     def _receive(self, link: Link, response: Any) -> None:
@@ -263,6 +271,8 @@ class Session:
                 return
         if replies and not replies[0].missing:
             self._served = link, id
+            if type(call.message) in _QUERIES and call.message.step_min < 0:
+                self._usual_wait_s = max(self.loop.time() - call.asked_at, _WAIT_KEPT * self._usual_wait_s)
         self._finish(id, response)
 
     def _is_slow_itself(self, id: int, call: PendingRequest) -> bool:
