@@ -101,7 +101,13 @@ class Agent:
         )
         self._reporter.bulk_address = await self._bulk.start(self.listen)
         self._uplink = Uplink(
-            cluster, self.node, self._parents, self._opened, self._receive, timings=self._reporter.timings
+            cluster,
+            self.node,
+            self._parents,
+            self._opened,
+            self._receive,
+            timings=self._reporter.timings,
+            move_cost_s=self._move_cost_s,
         )
         cluster.followers.append(self._follow_move)
         self._loop.add_reader(self.folder.doorbell, self._fast_path.hear, self.folder.doorbell)
@@ -127,6 +133,11 @@ class Agent:
     @property
     def catalogue(self) -> Catalogue:
         return self._ranks.catalogue()
+
+    def _move_cost_s(self) -> float:
+        """A query that loses its answers is answered again at once from a frame, but otherwise a step later."""
+        state = self._ranks.state()
+        return 0.0 if state.regular_from else state.step_s
 
     def _follow_move(self) -> None:
         """The agent of a node that has been replaced stays, to tell its ranks that their attempt is over."""

@@ -41,6 +41,7 @@ class Uplink:
     A parent says what it and the link add to a round trip. If that is slow, the others are tried in turn, ever more
     rarely, and one that is much better is taken. Each such move doubles the wait before the first is tried again.
     If the parent admits to no lag, the fault may be this node's, so the other link is first measured in the same way.
+    A move delays the queries that are under way by `move_cost_s`, so a lag that is small beside that is not slow.
     """
 
     def __init__(
@@ -53,8 +54,10 @@ class Uplink:
         on_close: Callable[[Link], None] = lambda link: None,
         striped: bool = False,
         timings: Callable[[float], tree.Timings] = tree.Timings,
+        move_cost_s: Callable[[], float] = float,
     ) -> None:
         self.lag_s = 0.0
+        self._move_cost_s = move_cost_s
         self._timings = timings
         self._compare_at = -math.inf
         self._compare_s = _COMPARE_S_MIN
@@ -167,6 +170,7 @@ class Uplink:
         link.received_messages -= 1  # It rode with another.
         delays.answer(link, stamp, self._timings)
         slow_s = max(lags.SLOW_S, self._cluster.heartbeat_s / 5)  # In a crowd on one machine, every parent lags.
+        slow_s = max(slow_s, self._move_cost_s() / 4)
         was_slow = self.lag_s > slow_s
         self.lag_s = stamp.link_s + stamp.lag_s
         self._parent_admits = stamp.lag_s > self.lag_s / 4
