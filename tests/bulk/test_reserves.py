@@ -203,7 +203,7 @@ class HeldBack:
         self.gathers.keep = self.keep
         self.control = frames.readers[0].control
 
-    def submit(self, caller, query, answer, view):
+    def submit(self, caller, query, answer, view, first_asked_at):
         args = load_view(view).plan(self.spec, query.args, 1).args
         offers, _ = self.holds.pin(SimpleNamespace(attempt=1, serial=1, key=self.spec.key), args)
         answer(api.Reply(0, 1, 1, 0.0, 0, {"value": msgspec.to_builtins(offers, builtin_types=[bytes])}))
@@ -255,9 +255,9 @@ async def test_a_gather_waits_for_a_copy_while_the_run_steps_and_needs_only_one(
     vars(node.run_state).update(regular=False, attempt=1, applied=0, problems=list)
     submit, steps = node.submit, iter([2, 3, 3, 4, 5, None])
 
-    def submit_when_paid(caller, query, answer, view):
+    def submit_when_paid(caller, query, answer, view, first_asked_at):
         if (step := next(steps)) is None:
-            return submit(caller, query, answer, view)
+            return submit(caller, query, answer, view, first_asked_at)
         node.run_state.step = step
         answer(late)
 
@@ -280,9 +280,9 @@ async def test_a_gather_that_waits_for_a_copy_gives_up_if_the_queue_refuses_it_t
     vars(node.run_state).update(regular=False, attempt=1, applied=0, problems=list)
     submit, left = node.submit, list(fates)
 
-    def submit_in_the_end(caller, query, answer, view):
+    def submit_in_the_end(caller, query, answer, view, first_asked_at):
         if not left:
-            return submit(caller, query, answer, view)
+            return submit(caller, query, answer, view, first_asked_at)
         node.run_state.step += 1
         answer(api.Failure.of(0, errors[left.pop(0)]))
 

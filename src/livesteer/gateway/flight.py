@@ -15,6 +15,7 @@ A query is always in one `State`, which says what it waits for and so who holds 
 from __future__ import annotations
 
 import logging
+import math
 from collections.abc import Hashable
 from enum import IntEnum, auto
 from operator import attrgetter
@@ -114,6 +115,7 @@ class Flight(Struct, eq=False, gc=False):
     arrived_at: float
     deadline: float
     path: str | None  # This names a view that isn't declared, for the gateway's own use.
+    first_asked_at: float = math.inf  # If it repeats an earlier query, a lasting frame from that one's time will do.
     state: State = NEW
 
     # What `plan` has made of the request.

@@ -15,6 +15,7 @@ import asyncio
 from collections import Counter
 from enum import Enum, auto
 from functools import partial
+from time import thread_time
 from typing import Any, Protocol
 
 from msgspec import Raw
@@ -46,6 +47,7 @@ _UNANSWERED_S = 2.0  # With no word from ranks that can be heard, a batch is tak
 _UNANSWERED_STEPS = 4
 _FRESH_S = 0.05  # Frames are this far apart, if steps are shorter.
 _PIN_S = 0.02  # A query that takes longer keeps its frame from the start.
+_TURN_S = 0.02  # A sweep that has ended queries for so long leaves the rest to the next, so that beats still go out.
 _LARGE_BYTES = 1 << 20
 _QUESTIONS_BYTES_MAX = 64 << 10  # A query with longer questions can't go to the ranks.
 
@@ -179,18 +181,23 @@ class Flights:
                 elif flight.state is SENT:
                     self._strand(flight, flight.reserved_bytes)
 
-    def sweep(self, now: float) -> None:
+    def sweep(self, now: float) -> bool:
+        """Returns whether it has looked at all queries."""
         if self._run_state.stuck:
             self._stuck_at = now
+        until_s = thread_time() + _TURN_S
         for flight in list(self.open):
             if not (tally := flight.tally):
                 continue
             if flight.followers and min([it.deadline for it in flight.followers]) < now < flight.deadline:
                 self._reply_in_part(flight, tally, [it for it in flight.followers if it.deadline < now])
             self._settle(flight, tally, now)
+            if flight.tally is not tally and thread_time() > until_s:
+                return False
             if flight.tally is tally and flight.state is SENT and self._awaits_silent_node(flight, tally, now):
                 answers = filter(None, [tally.answers[item.number] for item in flight.items])
                 self._strand(flight, sum([answer.size for answer in answers]))
+        return True
 
     def _strand(self, flight: Flight, held_bytes: int) -> None:
         self._owner.set_aside(flight, held_bytes)

@@ -16,6 +16,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import secrets
 import socket
 from collections import Counter
@@ -179,10 +180,11 @@ class Gathers:
         return False
 
     async def _ask_until_ready(self, caller: Caller, request: bulk.Pin, gather: str) -> tuple[api.Reply, list[Offer]]:
+        """Each try may use the frame that was kept for the first, since the budget can make another wait minutes."""
         began = moved_at = monotonic()
-        lacked = 0
+        lacked, first_asked_at = 0, asyncio.get_running_loop().time()
         while True:
-            reply, offers = await self._ask(caller, request, gather, 0)
+            reply, offers = await self._ask(caller, request, gather, 0, first_asked_at)
             if not (lacking := sum(offer.lacking_bytes for offer in offers)):
                 return reply, offers
             if any(offer.portion for offer in offers):
@@ -197,12 +199,14 @@ class Gathers:
     def _keeps_every_step(self) -> bool:
         return self._run_state.regular and self._run_state.lasting == self._run_state.mark
 
-    async def _ask(self, caller: Caller, request: bulk.Pin, gather: str, join: int) -> tuple[api.Reply, list[Offer]]:
+    async def _ask(
+        self, caller: Caller, request: bulk.Pin, gather: str, join: int, first_asked_at: float = math.inf
+    ) -> tuple[api.Reply, list[Offer]]:
         run_state, until, refusals = self._run_state, monotonic() + _COPY_WAIT_S_MAX, 0
         while True:
             step, copied = run_state.step, not self._keeps_every_step
             try:
-                return await self._ask_once(caller, request, gather, join)
+                return await self._ask_once(caller, request, gather, join, first_asked_at)
             except (Unavailable, Overloaded) as error:
                 if (refusals := refusals + isinstance(error, Overloaded)) == _REFUSALS_MAX:
                     raise
@@ -211,7 +215,7 @@ class Gathers:
                     raise
 
     async def _ask_once(
-        self, caller: Caller, request: bulk.Pin, gather: str, join: int
+        self, caller: Caller, request: bulk.Pin, gather: str, join: int, first_asked_at: float
     ) -> tuple[api.Reply, list[Offer]]:
         passed_on = "fields", "region", "lease_s", "chunk_bytes", "max_level", "box_bytes_max"
         args = {name: getattr(request, name) for name in passed_on}
@@ -219,7 +223,9 @@ class Gathers:
         query = api.Query(0, request.object, "gather", args, request.timeout_s)
         query.seen, query.last_kept, query.key = request.seen, request.last_kept, request.key
         answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
-        self._queries.submit(caller, query, lambda it: None if answer.done() else answer.set_result(it), PIN)
+        self._queries.submit(
+            caller, query, lambda it: None if answer.done() else answer.set_result(it), PIN, first_asked_at
+        )
         try:
             reply = await asyncio.wait_for(answer, request.timeout_s + 1)
         except TimeoutError:

@@ -101,7 +101,8 @@ class Lanes:
         mark = run_state.lasting
         if mark and mark.serial > flight.lost_serial and flight.accepts(run_state.attempt, mark, False):
             newest = run_state.regular and mark is run_state.mark
-            if newest or run_state.lasting_at > flight.arrived_at - max(_RECENT_S, run_state.vitals.step_s / 2):
+            asked_at = min(flight.arrived_at, flight.first_asked_at)
+            if newest or run_state.lasting_at > asked_at - max(_RECENT_S, run_state.vitals.step_s / 2):
                 return mark
         if self._is_near(flight, now):
             self._want(now)

@@ -63,13 +63,18 @@ class Queries:
         return self._lines.size > 0
 
     def submit(
-        self, caller: Caller, request: api.Query | api.QueryAll, respond: Respond, path: str | None = None
+        self,
+        caller: Caller,
+        request: api.Query | api.QueryAll,
+        respond: Respond,
+        path: str | None = None,
+        first_asked_at: float = math.inf,
     ) -> Flight:
         """`path` names a view that isn't declared, for the gateway's own use."""
         now = self._loop.time()
         timeout_s = request.timeout_s
         deadline = now + (timeout_s - 0.25 if timeout_s > 2.5 else 0.9 * timeout_s)
-        flight = Flight(caller, request, respond, now, deadline, path)
+        flight = Flight(caller, request, respond, now, deadline, path, first_asked_at)
         if not (mark := self._place(flight, now)):
             return flight
         if self._flights.open or mark is NEXT_BOUNDARY or not self.boarding.is_prompt:
@@ -301,5 +306,8 @@ class Queries:
         self._refuse(self.admission.shed(now, self._lanes.trip_s))
         self._run_state.watch(now)
         self.run_state_changed()
-        self._flights.sweep(now)
+        if not self._flights.sweep(now):
+            if self._sweeper:
+                self._sweeper.cancel()
+            self._sweeper = self._loop.call_soon(self._sweep)
         self._unpark()

@@ -76,6 +76,8 @@ class RunState:
         self._deleted: dict[str, ObjectSpec] = {}  # They are listed by name.
         self._ways: dict[object, int] = {}
         self._members: list[tree.Member] | None = None
+        # Hundreds of replies may lack the same hundreds of nodes at once, so each gap is made once for these members.
+        self._gaps: dict[tuple[str, int, str, bytes | None], api.Gap] = {}
         self._forget_steps()
 
     def _forget_steps(self) -> None:
@@ -104,7 +106,7 @@ class RunState:
     @property
     def members(self) -> list[tree.Member]:
         if self._members is None:
-            self._members = self._children.members()
+            self._members, self._gaps = self._children.members(), {}
         return self._members
 
     @property
@@ -423,10 +425,10 @@ class RunState:
                 covers = member.covers.get(serial)
                 if covers is None and not vitals.ended and vitals.revised <= member.serial <= serial <= vitals.proved:
                     covers = member.covers.get(member.serial)
-                tiles = cover.ALL if covers is None else bits.unpack(covers.get(key, b""))
-                region = cover.bounds(spec, tiles) if spec.domain else None
-                reason = member.problem if member.state == "ok" else ""
-                gaps.append(api.Gap(member.node, bits.members(ranks), reason or _REASONS[member.state], region))
+                tiles = None if covers is None else covers.get(key, b"")
+                if (facts := (member.node, ranks, key, tiles)) not in self._gaps:
+                    self._gaps[facts] = _gap(member, ranks, spec, tiles)
+                gaps.append(self._gaps[facts])
         if missing:
             gaps.append(api.Gap(None, bits.members(missing), f"no agent has reported these ranks{_SHARE}"))
         return gaps
@@ -496,3 +498,9 @@ class RunState:
             self.keys[spec.name] = key
         if definitions := self.monitors.of(DEFINE):
             self.specs = {name: with_definitions(spec, definitions) for name, spec in self.specs.items()}
+
+
+def _gap(member: tree.Member, ranks: int, spec: ObjectSpec, tiles: bytes | None) -> api.Gap:
+    region = cover.bounds(spec, cover.ALL if tiles is None else bits.unpack(tiles)) if spec.domain else None
+    reason = member.problem if member.state == "ok" else ""
+    return api.Gap(member.node, bits.members(ranks), reason or _REASONS[member.state], region)
