@@ -353,10 +353,10 @@ def test_a_restore_into_another_folder_stops_the_old_log_in_a_sites_etcd(site):
     copy = shutil.copytree(site.folder, site.home / "copy")
     with Log(copy) as living:
         new = restore_elsewhere(site)
-        with out_of_reach(site.folder), pytest.raises(Unavailable, match=f"restored into {new}"):
+        with out_of_reach(site.folder), pytest.raises(Unavailable, match=f"has gone on in {new}"):
             living.ack()
-    assert ack(new, 1) == [2] and f"restored into {new}" in refusal(site.folder)
-    assert f"restored into {new}" in tool(site, "adopt", code=2)
+    assert ack(new, 1) == [2] and f"has gone on in {new}" in refusal(site.folder)
+    assert f"has gone on in {new}" in tool(site, "adopt", code=2)
     shutil.rmtree(new)  # It was a rehearsal.
     tool(site, "adopt")
     assert ack(site.folder, 1) == [2] and ack(copy, 1) == [3]
@@ -372,9 +372,9 @@ def test_a_restore_into_another_folder_stops_a_runs_own_etcd_that_was_not_runnin
     copy = shutil.copytree(site.folder, site.home / "copy")
     assert ack(new := restore_elsewhere(site), 1, applied=True) == [2]
     for words in (["backup", site.home / "again"], ["init", "--resume", *hosts]):
-        assert f"restored into {new}" in tool(site, *words, code=2)
+        assert f"has gone on in {new}" in tool(site, *words, code=2)
     for folder in (site.folder, copy):
         with members(site, folder):
-            assert f"restored into {new}" in refusal(folder)
+            assert f"has gone on in {new}" in refusal(folder)
     site.folder = site.home / "second"
     assert "lacks commands 2 to 2" in tool(site, "init", "--resume", "--from", site.home / "backup", code=2)

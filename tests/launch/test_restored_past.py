@@ -10,7 +10,8 @@ from unittest.mock import patch
 
 import pytest
 
-from livesteer.log import export_run, home
+from livesteer.launch import succession
+from livesteer.log import endings, export_run, home
 from livesteer.log.restoring import seed_path
 from livesteer.model.cluster import load_cluster
 from livesteer.past.owed import Reach
@@ -128,7 +129,11 @@ def test_records_that_a_move_cannot_read_are_not_left_unasked(site, backup, trou
 def rehearse(site, backup):
     """Restores into a new folder, and returns the first. That can be read but not written, and so stays usable."""
     first, site.folder = site.folder, site.home / "new"
-    with patch.object(home, "_hand_over", side_effect=PermissionError):
+    with (
+        patch.object(home, "_hand_over", side_effect=PermissionError),
+        patch.object(endings, "_write", side_effect=PermissionError),
+        patch.object(succession, "note_attempt", side_effect=PermissionError),
+    ):
         assert f"Don't start the run in {first} again" in restore(site, backup)[0]
     return first
 

@@ -173,7 +173,9 @@ def test_a_branch_takes_over_with_the_addresses_tokens_and_numbering(site, gatew
         site.kill(job.process, *roles)
 
         assert site.call(sys.executable, "-c", DYING, "branch", "cut", "--dir", parent, "--take-over")[0] == 9
+        roles = start_roles(site)
         assert "has not finished" in Job(site, "too soon", last=80, resume="step10").result()
+        site.kill(*roles)
         site.must("livesteer", "branch", "new", "--dir", parent, "--take-over", "--skip", wrong.index)
         site.folder = site.home / "new"
         roles = start_roles(site)

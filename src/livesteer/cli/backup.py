@@ -13,15 +13,9 @@ from livesteer.cli import launch_options as options
 from livesteer.cli.branch import branch
 from livesteer.launch.folder import write_private
 from livesteer.model.cluster import FILE_NAME, Branch, Cluster, load_cluster
-from livesteer.model.errors import UsageError
 
 if TYPE_CHECKING:
     from livesteer.launch.restore import Remains
-
-_CURES = (
-    "To keep it, end the simulation and the gateways, back up again where their disks are, and start from that. "
-    "If it is gone, or you mean to go back, add --accept-loss"
-)
 
 
 @click.command()
@@ -75,30 +69,13 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster, rema
         kept["branch"] = old.branch if old else Branch(seed.origin)
     new = replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
     path = restoring.seed_path(folder, new)
-    if not accepts and (losses := remains.losses(path, new)):
-        path.unlink()
-        raise UsageError("\n".join(["this restore would lose data, so the run is left as it was.", *losses, _CURES]))
+    if not accepts:
+        remains.refuse_losses(path, new)
     unpack_shares(path, folder, seed.run_id)
     note_attempt(folder, seed.run_id, seed.attempt)
     if old:
         keep_cluster_file(folder, old)
     return new
-
-
-def report_restore(source: Path, folder: Path, new: Cluster, remains: Remains) -> None:
-    from livesteer.log.restoring import seed_path
-
-    assert new.restore
-    if kept := remains.kept:
-        click.echo(f"Commands {kept[0]} to {kept[-1]} were acked after {source} was taken. They are kept.", err=True)
-    for loss in remains.losses(seed_path(folder, new), new, is_done=True):
-        click.echo(loss, err=True)
-    if not remains.is_sure:
-        click.echo(
-            f"The log ends with command {new.restore.head}. Any that were acked later are dropped, since {folder} "
-            "doesn't have the marks of every gateway.",
-            err=True,
-        )
 
 
 def keep_cluster_file(folder: Path, cluster: Cluster) -> None:

@@ -12,6 +12,7 @@ import click
 from livesteer.cli import launch_options as options
 from livesteer.cli.client_options import open_run, target_options
 from livesteer.launch.folder import HOSTS
+from livesteer.launch.hosts import expand_hosts
 from livesteer.model.cluster import FILE_NAME
 from livesteer.model.errors import BadRequest, UsageError
 
@@ -33,6 +34,9 @@ if TYPE_CHECKING:
 @click.option("--until-step", type=int, help="Pause at this step.")
 @click.option("--until-time", type=float, help="Pause at the first step that reaches this model time.")
 @click.option("--take-over", is_flag=True, help="Take the run's place, with its addresses, tokens and acked commands.")
+@click.option("--from", "source", type=options.FILE, help="With --take-over: start from this backup of the run.")
+@click.option("--gone", metavar="HOSTS", help="With --take-over: these gateways' hosts are gone for good.")
+@click.option("--accept-loss", is_flag=True, help="With --take-over: go on without what can't be read.")
 @click.option(
     "--checkpoint",
     type=click.Path(exists=True, path_type=Path, resolve_path=True),
@@ -48,7 +52,7 @@ def branch(new_dir: Path, target: str | None, token_file: Path | None, ca: Path 
     """
     from livesteer.client import branches
     from livesteer.client.places import file_of
-    from livesteer.launch.branching import from_folder
+    from livesteer.launch.branching import from_folder, take_over
     from livesteer.launch.last_run import put_last_run_back
     from livesteer.launch.what_if import WhatIf
     from livesteer.log.branch import Wish
@@ -56,9 +60,11 @@ def branch(new_dir: Path, target: str | None, token_file: Path | None, ca: Path 
 
     asked = branches.checked(read_indices("--skip", " ".join(given["skip"])), given["until_step"], given["until_time"])
     own = {name: given[name] for name in ("checkpoint", "data", "port")}
-    takes_over = given["take_over"]
+    takes_over, said = given["take_over"], list[str]()
     if takes_over and (given["add"] or given["port"] or {given["until_step"], given["until_time"]} != {None}):
         raise UsageError("--take-over keeps the run's ports and all its commands, so it takes no --add, --port or end")
+    if not takes_over and (given["source"] or given["gone"] or given["accept_loss"]):
+        raise UsageError("--from, --gone and --accept-loss need --take-over")
     if (parent := file_of(target)) and (parent / FILE_NAME).exists():
         put_last_run_back(parent := parent.absolute())
         added, arrays = [], {}
@@ -66,7 +72,12 @@ def branch(new_dir: Path, target: str | None, token_file: Path | None, ca: Path 
             with open_run(target, token_file, ca, None) as run:
                 added, arrays = run._worker.call(branches.additions, run._inner, _additions(run, given["add"]), None)
         try:
-            from_folder(parent, new_dir, Wish(additions=added, takes_over=takes_over, **asked), arrays, **own)
+            if takes_over:
+                gone = expand_hosts(given["gone"]) if given["gone"] else []
+                files = given["checkpoint"], given["data"], given["source"]
+                said = take_over(parent, new_dir, asked["skip"], *files, gone, given["accept_loss"])
+            else:
+                from_folder(parent, new_dir, Wish(additions=added, **asked), arrays, **own)
         except BadRequest as error:
             raise UsageError(str(error)) from None
     elif takes_over or any(own.values()):
@@ -86,6 +97,8 @@ def branch(new_dir: Path, target: str | None, token_file: Path | None, ca: Path 
     else:
         variable = f", and {shlex.join([f'LIVESTEER_CHECKPOINT={made.checkpoint}'])}" if made.checkpoint else ""
         click.echo(f"Start its roles and its solver as you did this run's, on the same hosts, with {place}{variable}")
+    for line in said:
+        click.echo(line)
 
 
 def _additions(run: Run, given: tuple[tuple[int, str], ...]) -> list[Any]:

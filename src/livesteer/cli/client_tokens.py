@@ -109,10 +109,14 @@ def list_(folder: Path, as_json: bool) -> None:
 @_folder
 def revoke(folder: Path, who: str) -> None:
     """Revoke all of a user's tokens, or one by its id. Connections that use them are closed."""
-    from livesteer.log.home import folder_of_home, is_copy
+    from livesteer.log.home import folder_of_home, is_copy, restored_into
 
     cluster = load_cluster(folder)
     revoked = {it.id: it.user for it in tokens.revoke(folder, who)}
+    if later := restored_into(folder, cluster):
+        raise UsageError(
+            f"the run has gone on in {later}, where the token still counts. Run this again with --dir {later}"
+        )
     untold = [it for index in range(len(cluster.gateways)) if (it := _tell(folder, cluster, index, who, revoked))]
     if not _is_copy(folder, cluster) and renew_connection(folder):
         click.echo(f"{folder / CONNECTION} has a new token.")
@@ -146,6 +150,7 @@ def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[st
     """Names the gateway if it can't be told, and may not be reading this folder. Adds those that only it had."""
     from livesteer.front.revocations import swap
     from livesteer.launch.local import SAVED
+    from livesteer.log.home import is_copy
     from livesteer.wire.tree import Revoked
 
     address = cluster.gateways[index].tree
@@ -156,8 +161,9 @@ def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[st
             revoked.update(theirs)
             swap(cluster, index, Revoked(digests))
     except OSError as error:
-        # Only a local run's gateways must read this folder. One that `init` has moved is local no longer.
-        if (folder / HOSTS).exists() or not (folder / "runs" / cluster.run_id / SAVED).exists():
+        # Only a local run's gateways must read this folder, unless `init` has moved the run or a copy has its log.
+        is_local = not (folder / HOSTS).exists() and (folder / "runs" / cluster.run_id / SAVED).exists()
+        if not is_local or is_copy(folder, cluster):
             return f"gateway{index} at {address} ({str(error) or 'no answer'})"
     return None
 

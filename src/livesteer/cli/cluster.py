@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import os
 import secrets
 import socket
@@ -10,14 +9,14 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, TextIO
+from typing import TYPE_CHECKING, Any, TextIO
 
 import click
 import msgspec
 from msgspec.structs import astuple, replace
 
 from livesteer.cli import launch_options as options
-from livesteer.cli.backup import keep_cluster_file, report_restore, restored
+from livesteer.cli.backup import keep_cluster_file, restored
 from livesteer.launch import process_list, roles, system
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
@@ -39,6 +38,9 @@ from livesteer.log import home
 from livesteer.log.marks import host_code
 from livesteer.model.cluster import FILE_NAME, Cluster, Layout, load_cluster, same_host, split_address
 from livesteer.model.errors import SteeringError, UsageError
+
+if TYPE_CHECKING:
+    from livesteer.launch.moving import Move
 
 LOOPBACK = "127.0.0.1"
 ASK_S = 5.0
@@ -98,8 +100,8 @@ def init(
     from livesteer.launch.last_run import put_last_run_back
     from livesteer.launch.moving import Move, check_none_runs, check_source_has_ended, laid_out_after
     from livesteer.launch.restore import Remains, places_of_run
-    from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
-    from livesteer.log.succession import end_log
+    from livesteer.launch.succession import move_tokens, succeeding
+    from livesteer.log.restoring import seed_path
 
     if source and not resume:
         raise UsageError("--from goes on with the backup's run, so give --resume too")
@@ -129,9 +131,26 @@ def init(
             move.check(keeps_etcd)
             if not source:
                 home.check_is_newest(folder, old, doubts_unused=host_code(old, 0) != host_code(cluster, 0))
-        cluster = restored(source, folder, old, cluster, remains, accept_loss) if source and remains else cluster
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
+    with succeeding(folder, places) as endings:
+        if source and remains:
+            cluster = restored(source, folder, old, cluster, remains, accept_loss)
+            move_tokens(folder, places)
+        lines = _write_folder(folder, cluster, https, ca, resume, move)
+    if old and not source and old.log.endpoints and old.layout.hosts.get("gateway") != cluster.layout.hosts["gateway"]:
+        lines.append(COPY_DATA)
+    for line in remains.report(seed_path(folder, cluster), cluster) if remains else ():
+        click.echo(line, err=True)
+    click.echo("\n".join([*endings, *lines]))  # last, so that a closed pipe leaves no half-made folder
+
+
+def _write_folder(
+    folder: Path, cluster: Cluster, https: bool | None, ca: Path | None, resume: bool, move: Move | None
+) -> list[str]:
+    """Returns what the operator is to start."""
+    from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
+
     # Named after the run, so that no file of the user's has the name.
     names = {key: f"etcd-{cluster.run_id}-{key.removesuffix('_file')}.pem" for key in ETCD_FILES}
     credentials = {key: _copy_into(folder, getattr(cluster.log, key), name) for key, name in names.items()}
@@ -143,17 +162,12 @@ def init(
         if hosts:
             where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / HOSTS / kind}"
             lines.append(f"  livesteer {kind:7}  on {where}")
-    if old and not source and old.log.endpoints and old.layout.hosts.get("gateway") != cluster.layout.hosts["gateway"]:
-        lines.append(COPY_DATA)
     if move:
         move.fence(cluster)
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
     if cluster.restore:
         keep_cluster_file(folder, cluster)
-    if source and remains:
-        lines[:0] = [asyncio.run(end_log(folder, *it)) for it in places if it[0] != folder]
-        report_restore(source, folder, cluster, remains)
-    click.echo("\n".join(lines))  # last, so that a closed pipe leaves no half-made folder
+    return lines
 
 
 def _copy_into(folder: Path, source: str | None, name: str) -> str | None:

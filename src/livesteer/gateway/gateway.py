@@ -380,8 +380,10 @@ class Gateway:
                 return await self.past.answer(request)
             case api.History() | api.ListActive():
                 await self.recorder.hear_the_nodes()
-                if self.recorder.broken:  # A command that the answer lacks would seem safe to send again.
-                    raise Unavailable(self.recorder.broken)
+                if self.recorder.broken and not self.log.has_ended:
+                    raise Unavailable(
+                        self.recorder.broken
+                    )  # A command that the answer lacks would seem safe to repeat.
                 if isinstance(request, api.ListActive):
                     return api.ActiveList(request.id, await active(self.log, self.run_state, self.past))
                 needs_specs = request.region is not None or request.field is not None

@@ -77,7 +77,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     vitals = run_state.vitals
     stations, homes = _cells(gateway)
     survey = Survey(cluster, gateway.index, gateway.children)
-    state, (pieces, pieces_step) = _state(run_state), run_state.counts()
+    state, (pieces, pieces_step) = _state(run_state, log), run_state.counts()
     step = max(run_state.step, run_state.stands_at) if state == "stalled" else run_state.step
     deaths = [death for it in run_state.members for death in it.dead] if state == "dead" else []
     releases = dict(sorted((gateway.children.releases() | {f"gateway{gateway.index}": OURS}).items()))
@@ -240,11 +240,11 @@ def _cells(gateway: Source) -> tuple[dict[str, str], dict[str, str]]:
     return stations, homes
 
 
-def _state(run_state: RunState) -> str:
+def _state(run_state: RunState, log: CommandLog) -> str:
     """A run that can't be heard may be going on or not, so it is never called stalled."""
     if not run_state.is_current:
         return "dead" if run_state.dead and run_state.attempt >= run_state.newest_attempt else "waiting"
-    if run_state.vitals.ended:
+    if run_state.vitals.ended or (log.sealed and not run_state.heard):
         return "ended"
     if not run_state.heard:
         return "unreachable"

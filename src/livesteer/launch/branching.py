@@ -7,14 +7,13 @@ its parent's id, addresses and tokens, so that clients go on as they would after
 from __future__ import annotations
 
 import asyncio
-import os
 import secrets
 import shutil
 import sqlite3
+import tempfile
 from base64 import b64encode
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import partial
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager, suppress
 from itertools import chain
 from mmap import PROT_READ, mmap
 from pathlib import Path
@@ -22,7 +21,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from livesteer.client.places import load_connection
-from livesteer.front import tokens
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
     CONNECTION,
@@ -32,26 +30,28 @@ from livesteer.launch.folder import (
     write_cluster,
     write_connection,
     write_json,
-    write_private,
 )
 from livesteer.launch.local import HOST, SAVED, Saved, load_saved
-from livesteer.launch.moving import Move, laid_out_after
+from livesteer.launch.moving import Move, check_none_runs, laid_out_after
 from livesteer.launch.plan import count_up_from, plan_cluster
+from livesteer.launch.restore import Remains, with_later_places
+from livesteer.launch.succession import move_tokens, succeeding
 from livesteer.launch.topology import write_hosts
-from livesteer.log import branch, export_run, restoring
+from livesteer.log import branch, endings, export_run, home, restoring
 from livesteer.log.disk import sync_tree
+from livesteer.log.exporting import Incomplete
 from livesteer.log.opening import with_credentials_in
 from livesteer.log.rules import Draft
 from livesteer.log.script import WholeLog
-from livesteer.log.settings import settings_in
+from livesteer.log.settings import run_in, settings_in
 from livesteer.model.cluster import Branch, Cluster, LogPlace, load_cluster, split_address
 from livesteer.model.entries import Checkpoint, Progress
 from livesteer.model.errors import UsageError
 from livesteer.past.backups import add_past, last_attempt_in, unpack_shares
-from livesteer.rank.log.takeover import attempt_in, check_not_replaced, note_attempt, replaced_file, started_file
+from livesteer.rank.log.takeover import note_attempt
 from livesteer.wire import codec, packed
 
-_CHECKPOINTS = "checkpoints"  # in a branch's folder
+_CHECKPOINTS, _BACKUP = "checkpoints", "backup"  # in a branch's folder
 _PROGRESS_BYTES_MAX = 256 << 20
 _COMPRESSED = (
     b"PK\3\4",
@@ -68,7 +68,7 @@ def from_connection(
 ) -> None:
     """For this machine. `fetch` writes the parent's backup, and `arrays` are those of the additions, by digest."""
     with _filling(folder):
-        fetch(backup := folder / "backup")
+        fetch(backup := folder / _BACKUP)
         with Claims() as claims:
             cluster = plan_cluster(["node0"], [HOST], [], claims.port, LogPlace(), **settings_in(backup))
         _save_local(folder, Saved(_seed(folder, cluster, wish, arrays, None), 1, None, []))
@@ -83,8 +83,84 @@ def from_folder(
     data: Path | None = None,
     port: int | None = None,
 ) -> None:
-    """On the parent's hosts. It needs none of the parent's roles, and a take-over needs them to have ended."""
+    """A what-if on the parent's hosts. It needs none of the parent's roles."""
     old = load_cluster(parent)
+    _check_checkpoint(old, folder, checkpoint)
+    with _filling(folder):
+
+        def fetch(backup: Path) -> None:
+            asyncio.run(export_run(parent, backup, data, add_past=add_past, skip=wish.skip))
+
+        checkpoint = _fetch_with_checkpoint(folder, fetch, checkpoint)
+        cluster = _laid_out_like(with_credentials_in(parent, old), port)
+        _write_like(parent, old, folder, _seed(folder, cluster, wish, arrays, checkpoint))
+
+
+def take_over(
+    parent: Path,
+    folder: Path,
+    skip: Sequence[int] = (),
+    checkpoint: Path | None = None,
+    data: Path | None = None,
+    source: Path | None = None,
+    gone: Sequence[str] = (),
+    accepts_loss: bool = False,
+) -> list[str]:
+    """A restore whose log is branched, from the backup `source` or else from the parent's own files.
+
+    The parent's gateways must have ended. Returns what to tell the operator.
+    """
+    old, wish = load_cluster(parent), branch.Wish(skip, takes_over=True)
+    _check_checkpoint(old, folder, checkpoint)
+    if later := home.restored_into(parent, old):
+        raise UsageError(endings.why_ended(later))
+    if source and run_in(source) not in ("", old.run_id):
+        raise UsageError(f"{source} is from run {run_in(source)}, and {parent} holds {old.run_id}")
+    _check_is_empty(folder)
+    with Claims() as claims:
+        claims.folder(parent)
+        places = with_later_places([(parent, old)])
+        check_none_runs([it for _, it in places[:-1]])
+        Move(parent, old, gone).check(keeps_etcd=False)
+        remains, lacks = Remains(source or folder / _BACKUP, places, None), list[str]()
+
+        def fetch(backup: Path) -> None:
+            if source:
+                restoring.copy_backup(source, backup)
+            else:
+                lacks[:] = _export_parent(parent, backup, data, skip, accepts_loss)
+            with tempfile.TemporaryDirectory(dir=folder) as scratch:
+                asyncio.run(remains.carry(copy := backup.rename(Path(scratch) / _BACKUP)))
+                copy.rename(backup)
+
+        with succeeding(folder, places) as said, _filling(folder):
+            checkpoint = _fetch_with_checkpoint(folder, fetch, checkpoint)
+            cluster = replace(with_credentials_in(parent, old), secret=new_identity()[1], written_in="")
+            cluster = laid_out_after([it for _, it in places], cluster) if old.layout.id else cluster
+            cluster = _seed(folder, cluster, wish, {}, checkpoint, remains)
+            if not accepts_loss:
+                remains.refuse_losses(restoring.seed_path(folder, cluster), cluster)
+            move_tokens(folder, places)
+            _write_like(parent, old, folder, cluster)
+    return [*said, *lacks, *remains.losses(restoring.seed_path(folder, cluster), cluster)]
+
+
+def _export_parent(parent: Path, backup: Path, data: Path | None, skip: Sequence[int], accepts_loss: bool) -> list[str]:
+    """Returns what the file lacks."""
+    try:
+        asyncio.run(export_run(parent, backup, data, add_past=add_past, doubts_copy=True, skip=skip))
+    except Incomplete as error:
+        lack = f"The files in reach have every command, but {error.lack}."
+        if not accepts_loss:
+            raise UsageError(
+                f"this would lose data, so the run is left as it was. {lack} Then give that backup as --from. Or "
+                "--skip the commands whose arrays are lost. To go on without the rest, add --accept-loss"
+            ) from None
+        return [lack]
+    return []
+
+
+def _check_checkpoint(old: Cluster, folder: Path, checkpoint: Path | None) -> None:
     if checkpoint and folder.is_relative_to(checkpoint):
         raise UsageError(f"{folder} is inside the checkpoint, which is to be copied there; name another folder")
     if checkpoint and not any(_may_be_of(old.origin, it) for it in chain([checkpoint], checkpoint.rglob("*"))):
@@ -92,45 +168,41 @@ def from_folder(
             f"{checkpoint} holds no data from this run's checkpoint(), as bytes, hex or base64. Name a checkpoint. "
             "If the solver stores those in another form, leave --checkpoint out, and start it from your own copy"
         )
-    with _filling(folder), ExitStack() as stack:
-        if wish.takes_over:
-            stack.enter_context(_replacing(parent, old, folder))
-        export = partial(export_run, parent, backup := folder / "backup", data, doubts_copy=wish.takes_over)
-        asyncio.run(export(add_past=add_past))
-        if checkpoint and not any(_is_in(it, checkpoint) for it in WholeLog.read(backup).state.checkpoints):
-            checkpoint = _copy(checkpoint, folder / _CHECKPOINTS / ("" if checkpoint.is_dir() else checkpoint.name))
-            backup.unlink()  # A live solver may have saved there again, and the log must be no older than the copy.
-            asyncio.run(export(add_past=add_past))
-        cluster = with_credentials_in(parent, old)
-        if wish.takes_over:
-            cluster = replace(cluster, secret=new_identity()[1], written_in="")
-            cluster = laid_out_after([old], cluster) if old.layout.id else cluster
-            shutil.copytree(parent / tokens.FOLDER_NAME, folder / tokens.FOLDER_NAME)
-            valid = [it for it in tokens.permits(parent) if it.adopted and not tokens.is_put_back(parent, it)]
-            tokens.mark(folder, valid, in_doubt=False)
-        else:
-            cluster = _laid_out_like(cluster, port)
-        begun = attempt_in(started_file(parent, old.run_id)) * wish.takes_over
-        cluster = _seed(folder, cluster, wish, arrays, checkpoint, begun)
-        if wish.takes_over:
-            write_private(replaced_file(parent, old.run_id), os.fsencode(folder))
-        if (parent / SAVED).exists() and (saved := load_saved(parent)).cluster.run_id == old.run_id:
-            return _save_local(folder, replace(saved, cluster=cluster, saltmarsh=_with_own_files(saved, folder)))
-        before = load_connection(parent) if (parent / CONNECTION).exists() else None
-        scheme = before.gateways[0].partition(":")[0] if before else "http"
-        urls = [f"{scheme}://{place.public}" for place in cluster.gateways]
-        token = issue_owner_token(folder, resumed=True)
-        write_connection(folder, urls, token, Path(before.ca) if before and before.ca else None, cluster.run_id)
-        write_hosts(folder, cluster)
-        write_cluster(folder, cluster)
+
+
+def _fetch_with_checkpoint(folder: Path, fetch: Callable[[Path], None], checkpoint: Path | None) -> Path | None:
+    """Puts the parent's backup in the folder. A checkpoint that it doesn't list is copied, and the copy is returned."""
+    fetch(backup := folder / _BACKUP)
+    if checkpoint and not any(_is_in(it, checkpoint) for it in WholeLog.read(backup).state.checkpoints):
+        checkpoint = _copy(checkpoint, folder / _CHECKPOINTS / ("" if checkpoint.is_dir() else checkpoint.name))
+        backup.unlink()  # A live solver may have saved there again, and the log must be no older than the copy.
+        fetch(backup)
+    return checkpoint
+
+
+def _write_like(parent: Path, old: Cluster, folder: Path, cluster: Cluster) -> None:
+    """The files by which the branch is started as its parent was. cluster.json comes last."""
+    if (parent / SAVED).exists() and (saved := load_saved(parent)).cluster.run_id == old.run_id:
+        return _save_local(folder, replace(saved, cluster=cluster, saltmarsh=_with_own_files(saved, folder)))
+    before = load_connection(parent) if (parent / CONNECTION).exists() else None
+    scheme = before.gateways[0].partition(":")[0] if before else "http"
+    urls = [f"{scheme}://{place.public}" for place in cluster.gateways]
+    token = issue_owner_token(folder, resumed=True)
+    write_connection(folder, urls, token, Path(before.ca) if before and before.ca else None, cluster.run_id)
+    write_hosts(folder, cluster)
+    write_cluster(folder, cluster)
+
+
+def _check_is_empty(folder: Path) -> None:
+    if folder.exists() and not (folder.is_dir() and not any(folder.iterdir())):
+        raise UsageError(f"{folder} is not empty; name a new folder for the branch")
 
 
 @contextmanager
 def _filling(folder: Path) -> Iterator[None]:
     """If that fails, the folder is left as it was."""
     made = next((it for it in [*folder.parents[::-1], folder] if not it.exists()), None)
-    if not made and not (folder.is_dir() and not any(folder.iterdir())):
-        raise UsageError(f"{folder} is not empty; name a new folder for the branch")
+    _check_is_empty(folder)
     try:
         private_folder(folder)
         yield
@@ -144,37 +216,30 @@ def _filling(folder: Path) -> Iterator[None]:
         raise
 
 
-@contextmanager
-def _replacing(parent: Path, old: Cluster, folder: Path) -> Iterator[None]:
-    """No attempt can begin in the parent from here on, so a gateway that is started there acks nothing."""
-    with Claims() as claims:
-        claims.folder(parent)
-        check_not_replaced(parent, old.run_id, takes_over=True)
-        write_private(note := replaced_file(parent, old.run_id), b"")
-        try:
-            Move(parent, old, ()).check(keeps_etcd=False)
-            yield
-        except BaseException:
-            note.unlink()
-            raise
-        # A job that is only frozen then writes no checkpoint over one of the branch's.
-        note_attempt(parent, old.run_id, attempt_in(started_file(folder, old.run_id)) + 1)
-
-
 def _seed(
-    folder: Path, cluster: Cluster, wish: branch.Wish, arrays: Mapping[str, bytes], given: Path | None, begun: int = 0
+    folder: Path,
+    cluster: Cluster,
+    wish: branch.Wish,
+    arrays: Mapping[str, bytes],
+    given: Path | None,
+    remains: Remains | None = None,
 ) -> Cluster:
-    """Makes the log's seed from the backup in the folder, and copies the checkpoint. Returns the cluster with those."""
-    whole = WholeLog.read(backup := folder / "backup")
+    """Makes the log's seed from the backup in the folder, and copies the checkpoint. Returns the cluster with those.
+
+    A take-over gives the `remains` of its parent.
+    """
+    whole = WholeLog.read(backup := folder / _BACKUP)
     branch.check(past := whole.past(), wish)
     control = past.state.control
-    last, attempt = past.last(wish), max(control.attempt, last_attempt_in(backup), begun)
+    last, attempt = past.last(wish), max(control.attempt, last_attempt_in(backup), remains.attempt if remains else 0)
     copy, listed = _copy_checkpoint(past, wish, last, given, folder / _CHECKPOINTS)
     with closing(sqlite3.connect(f"{backup.as_uri()}?vfs=unix-none", uri=True)) as database:
         stored = [it for (it,) in database.execute("SELECT record FROM records ORDER BY position")]
         log = WholeLog(whole.run_id, stored := list(branch.cut(stored, whole.run_id, last)))
         (draft := Draft(log.state)).checkpoints = [listed] if listed else []
         branch.begin(draft, log.past(), wish, cluster.run_id, control.branch or whole.run_id, attempt)
+        if remains and not remains.has_every_command(last):  # Clients then take new names, as after a restore.
+            draft.control = replace(draft.control, taken_over=())
         stored.append(draft.record(0) or b"")
         if (progress := copy and _progress_in(copy)) or not copy:
             WholeLog(whole.run_id, stored).replay(progress or None)  # It is checked as the first attempt's will be.

@@ -43,7 +43,7 @@ from livesteer.launch.simulation import SALTMARSH, Simulation, Streams
 from livesteer.launch.supervisor import GRACE_S, Job, JobState, describe_exit
 from livesteer.launch.supervisor_process import Supervision, tail
 from livesteer.launch.system import ONE_THREAD, raise_descriptor_limit
-from livesteer.log.home import check_is_newest
+from livesteer.log.home import check_is_newest, restored_into
 from livesteer.model.cluster import FILE_NAME, STORE_BYTES, Cluster, LogPlace
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -177,7 +177,7 @@ class LocalCluster:
         raise_descriptor_limit()
         self._claims.folder(private_folder(self.folder))
         saved = load_saved(self.folder, self.run_id) if self.resume else None
-        if saved:
+        if saved and not restored_into(self.folder, saved.cluster):  # An ended log is served, but only for reading.
             check_is_newest(self.folder, saved.cluster, doubts_unused=False)
         self.cluster = self._plan(saved.cluster if saved else None)
         self.connection.unlink(missing_ok=True)

@@ -140,8 +140,8 @@ def laid_out_after(earlier: Iterable[Cluster], new: Cluster) -> Cluster:
 
 def adopt_log(folder: Path, cluster: Cluster, data: Path | None) -> str:
     """Makes a lone gateway's log here the home. Returns what to tell the operator, if anything has changed."""
+    asyncio.run(succession.reopen(folder, cluster))
     if cluster.log.endpoints:
-        asyncio.run(succession.reopen_etcd(folder, cluster))
         return ""
     log, mark = home.log_of(folder, cluster, data), marks.mark_in(folder, cluster.log_id, 0)
     with suppress(UsageError):

@@ -1,6 +1,6 @@
-"""What `init --resume --from` takes from the run that it replaces, beyond the backup, and what it would lose.
+"""What a restore or a take-over takes from the run that it replaces, beyond the backup, and what it would lose.
 
-It takes all that is sure to be of the backup's own history. `init` refuses to lose anything else, or to go on where it
+It takes all that is sure to be of the backup's own history. It refuses to lose anything else, or to go on where it
 can't tell, until the operator accepts that. journal/restores-lose-nothing-unasked.md gives the reasons.
 """
 
@@ -12,14 +12,19 @@ from pathlib import Path
 from livesteer.log import home, marks
 from livesteer.log.carrying import Carried, carry_log, end_of_file
 from livesteer.log.dropped import commands_dropped, epoch_of
-from livesteer.log.restoring import kept_path, seed_path
+from livesteer.log.restoring import kept_path, restore_number, seed_path
 from livesteer.log.settings import source_of, was_open
 from livesteer.log.sqlite_files import reading, record_in
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
+from livesteer.model.errors import UsageError
 from livesteer.past.backups import carry_past, has_damaged_past, has_end_of
 from livesteer.rank.log.takeover import attempt_in, started_file
 
 Place = tuple[Path, Cluster]
+_CURES = (
+    "To keep it, end the simulation and the gateways, back up again where their disks are, and start from that. "
+    "If it is gone, or you mean to go back, add --accept-loss"
+)
 
 
 def places_of_run(backup: Path, folder: Path, old: Cluster | None) -> list[Place]:
@@ -27,10 +32,24 @@ def places_of_run(backup: Path, folder: Path, old: Cluster | None) -> list[Place
     places = [(folder, old)] if old else []
     if (source := source_of(backup)) and not (old and (old.run_id != source[1].run_id or folder.samefile(source[0]))):
         places.insert(0, source)
-    for original in [home.folder_of_home(*it) for it in places if home.is_copy(*it) or home.restored_into(*it)]:
-        if original and not any(original.samefile(it) for it, _ in places):
-            places.insert(0, (original, load_cluster(original)))
+    return with_later_places(places)
+
+
+def with_later_places(places: list[Place]) -> list[Place]:
+    """Puts the folders in which the run has since gone on before these, the newest first."""
+    places, unfollowed = list(places), list(places)
+    while unfollowed:
+        place = unfollowed.pop(0)
+        later = (home.is_copy(*place) or home.restored_into(*place)) and home.folder_of_home(*place)
+        if later and not any(later.samefile(it) for it, _ in places):
+            places.insert(0, (later, load_cluster(later)))
+            unfollowed.append(places[0])
     return places
+
+
+def _age(cluster: Cluster) -> tuple[int, int]:
+    """A run of `livesteer run` has no generation."""
+    return cluster.layout.generation, restore_number(cluster)
 
 
 def _began_from(backup: Path, position: int, folder: Path, cluster: Cluster) -> bool:
@@ -56,7 +75,7 @@ class Remains:
             self._losses.append(f"Some records or tracks in {self._backup} are damaged.")
         if self._fence:
             self._fence()
-        start, is_open = end_of_file(copy), was_open(self._backup)
+        start, is_open = end_of_file(copy), was_open(copy)
         is_own_end_known = []  # for each place that has the backup's own log
         for folder, old in self._places:
             carried = await carry_log(folder, old, copy)
@@ -66,13 +85,11 @@ class Remains:
             self._carry_past(folder, old, copy, carried, is_open and is_own)
             if (later := home.restored_into(folder, old)) and not self._is_read(later, old):
                 self._losses.append(
-                    f"The run was restored into {later}, which can't be read from here. Whatever it has acked there is "
+                    f"The run has gone on in {later}, which can't be read from here. Whatever it has acked there is "
                     f"lost. If that was a rehearsal, run `livesteer adopt` in {folder} first."
                 )
         # Where that log is out of reach, an earlier restore that had all of this backup has answered for its end.
-        if is_open and not any(
-            is_own_end_known or (_began_from(self._backup, start.position, *it) for it in self._places)
-        ):
+        if is_open and not any(is_own_end_known or (_began_from(copy, start.position, *it) for it in self._places)):
             self._losses.append(
                 f"The run's gateways may have gone on after {self._backup} was taken, and their log can't be read from "
                 "here. So what they have acked or recorded since can't all be named."
@@ -80,7 +97,7 @@ class Remains:
 
     def _is_read(self, later: Path, old: Cluster) -> bool:
         """This machine may have an older folder of its own at that path."""
-        newer = [folder for folder, it in self._places if it.layout.generation > old.layout.generation]
+        newer = [folder for folder, it in self._places if _age(it) > _age(old)]
         return later in [it.resolve() for it in newer]
 
     def _carry_past(self, folder: Path, old: Cluster, copy: Path, carried: Carried, is_open: bool) -> None:
@@ -118,6 +135,31 @@ class Remains:
             else f"The run went on in {folder}, beyond {self._backup}, and its log can't be read from here. Any later "
             "skips are lost, and so may later records and tracks be."
         )
+
+    def has_every_command(self, head: int) -> bool:
+        """Whether a log that has so many is sure to have all that were acked."""
+        found = [it for place in self._places for it in marks.read_marks(marks.marks_in(*place)).values()]
+        return self.is_sure and all(it.head <= head for it in found)
+
+    def refuse_losses(self, seed: Path, new: Cluster) -> None:
+        if losses := self.losses(seed, new):
+            seed.unlink()
+            raise UsageError("\n".join(["this would lose data, so the run is left as it was.", *losses, _CURES]))
+
+    def report(self, seed: Path, new: Cluster) -> list[str]:
+        """What to tell the operator, once cluster.json is written."""
+        assert new.restore
+        lines = self.losses(seed, new, is_done=True)
+        if kept := self.kept:
+            lines.insert(
+                0, f"Commands {kept[0]} to {kept[-1]} were acked after {self._backup} was taken. They are kept."
+            )
+        if not self.is_sure:
+            lines.append(
+                f"The log ends with command {new.restore.head}. Any that were acked later are dropped, since "
+                f"{seed.parent} doesn't have the marks of every gateway."
+            )
+        return lines
 
     def losses(self, seed: Path, new: Cluster, is_done: bool = False) -> list[str]:
         """Once cluster.json is written, the earlier logs' marks show all that they will ever ack."""

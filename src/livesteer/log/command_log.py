@@ -132,7 +132,8 @@ class CommandLog(Committed):
         self.index = Index(store, self._history)
         self.on_change: Callable[[], None] = lambda: None
         self.problem = ""  # It says why the last round failed, if it did.
-        self.refusal = ""  # It says why the store was not opened, if it wasn't.
+        self.refusal = ""  # It says why every request fails, if the store was not opened or the log has ended.
+        self.has_ended = False  # True if another log has succeeded it. It is whole, and can only be read.
         self.marker: Marker | None = None  # The log owns any marker that it is given.
         self.fast_path: FastPath | None = None
         self.conflicts = 0  # So many rounds have been lost to another gateway.
@@ -188,6 +189,9 @@ class CommandLog(Committed):
         log = cls(RefusedStore(why), State.empty(run_id), run_id, 0)
         log.refusal = why
         return log
+
+    def end(self, why: str) -> None:
+        self.refusal, self.has_ended = why, True
 
     async def close(self) -> None:
         worker, self._worker = self._worker, None
@@ -393,7 +397,8 @@ class CommandLog(Committed):
 
     async def refresh(self, reserved: bool = False) -> None:
         """Returns once the state holds everything that any gateway had committed before the call."""
-        await self._enqueue(lambda draft: None, reserved=reserved)
+        if not self.has_ended:
+            await self._enqueue(lambda draft: None, reserved=reserved)
 
     def _enqueue(
         self,
@@ -407,7 +412,7 @@ class CommandLog(Committed):
         """The run's own requests are `reserved`: they have room that clients can't fill."""
         request = _Request(decide, size, self._loop.create_future(), alone, answered)
         room = 1.25 if reserved else 1
-        if self._worker is None:
+        if self._worker is None or self.refusal:
             request.settle(Unavailable(self.refusal or "the command log is closed"))
         elif len(self._queue) >= room * QUEUE_MAX or self._queue_bytes + size > room * QUEUE_BYTES_MAX:
             request.settle(Unavailable("too many requests are waiting for the command log; try again"))

@@ -9,13 +9,13 @@ import os
 import re
 import sqlite3
 import tempfile
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Container, Sequence
 from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from livesteer.log import chain, home, marks, twins
+from livesteer.log import chain, endings, home, marks, twins
 from livesteer.log.command_log import CommandLog
 from livesteer.log.export_target import Target
 from livesteer.log.marks import marks_in
@@ -37,6 +37,14 @@ _SWAP_TRIES = 20
 _TELLING = re.compile(b"skipped|record|alarm|track|branch|gap")
 
 AddPast = Callable[[Cluster, list[Path], Path, list[Path]], Awaitable[str]]  # as `past.backups.add_past`
+
+
+class Incomplete(UsageError):
+    """The file has been written with every command, but lacks some large arrays, records or tracks."""
+
+    def __init__(self, path: Path, lack: str) -> None:
+        super().__init__(f"{path} has every command, but {lack}")
+        self.lack = lack
 
 
 class MayLackCommands(UsageError):
@@ -64,6 +72,7 @@ async def export_run(
     arrays: bool = True,
     add_past: AddPast | None = None,
     doubts_copy: bool = False,
+    skip: Container[int] = (),
 ) -> bool:
     """Exports the log of the run in `folder`. It needs no running role. Returns whether a running etcd gave it.
 
@@ -72,11 +81,16 @@ async def export_run(
     commands that the log here lacks. If a gateway says that it has, nothing is written.
 
     A file from a copy of the log doesn't count as whole, unless `data` is the copy's own `runs`. With `doubts_copy`,
-    UsageError says if the log's home has gone on, or can't be read.
+    UsageError says if the log's home has gone on, or can't be read. The commands in `skip` need no arrays.
     """
     cluster = with_credentials_in(Path(folder), load_cluster(folder))
     heeded = marks_in(Path(folder), cluster)
-    homes = [Path(it) / cluster.run_id for it in (data, Path(folder) / "runs") if it]
+    is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
+    if (later := home.restored_into(Path(folder), cluster)) and doubts_copy and not is_wanted:
+        raise UsageError(
+            f"{endings.why_ended(later)}. To read this folder as it is, add --data {Path(folder) / 'runs'}"
+        )
+    homes = [it / cluster.run_id for it in _data_roots(Path(folder), cluster, data)]
     folders = [found for it in homes for found in sorted(it.glob(f"*/{blobs.FOLDER}"))]
     async with AsyncExitStack() as stack:
         try:
@@ -94,17 +108,28 @@ async def export_run(
             raise UsageError(f"{error}. If no gateway has run since the restore, {seed} is a backup") from None
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
-        is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
+        if (
+            why := endings.why_closed(Path(folder), cluster) or (later and endings.why_ended(later))
+        ) and why in source.doubt:
+            source = source._replace(doubt="")  # That gateway's log is closed, but whole.
         if doubts_copy and not is_wanted and (theirs := twins.marks_of_twins(Path(folder), cluster)):
             await chain.check_marks(store, marks.read_marks(theirs), etcd_name(cluster))
-        if doubts_copy and not is_wanted and cluster.log.endpoints:
-            home.check_is_newest(Path(folder), cluster)
         if source.acked is None and not is_wanted:
             source = _held_against_home(source, Path(folder), cluster, doubts_copy)
             homes[:0] = source.at_home
         past = add_past and partial(add_past, cluster, homes)
-        await _copy(source, cluster.origin, Path(path), folders, cluster, arrays, past, Path(folder))
+        await _copy(source, cluster.origin, Path(path), folders, cluster, arrays, past, Path(folder), skip)
     return source.is_served
+
+
+def _data_roots(folder: Path, cluster: Cluster, data: str | Path | None) -> list[Path]:
+    """The --data that was given, those that the gateways' marks name, and last the folder's own."""
+    paths = marks_in(folder, cluster)
+    is_copy = marks.are_copies(paths)
+    marked = [it.data_root for path, it in marks.read_marks(paths).items() if not is_copy.get(path, True)]
+    roots = {it.resolve(): it for it in [*([Path(data)] if data else []), *marked]}
+    roots.pop((folder / "runs").resolve(), None)
+    return [*roots.values(), folder / "runs"]
 
 
 class _Source(NamedTuple):
@@ -122,6 +147,8 @@ def _held_against_home(source: _Source, folder: Path, cluster: Cluster, doubts_c
     if not ((log or marks.read_marks(marks_in(folder, cluster))) and home.is_copy(folder, cluster, log)):
         return source
     found = home.find(log, folder, cluster) if log and doubts_copy else None
+    if found and found.state is home.Is.UNKNOWN and endings.is_unfinished(folder, cluster):
+        found = None  # The log names a successor that was removed before it had been finished.
     if found and found.state in (home.Is.BEHIND, home.Is.UNKNOWN):
         is_own = found.way[0].path.is_relative_to(folder.resolve())
         cure = f". To back up this copy as it is, add --data {folder / 'runs'}" if is_own else ""
@@ -224,6 +251,7 @@ async def _copy(
     with_arrays: bool = True,
     add_past: Callable[[Path, list[Path]], Awaitable[str]] | None = None,
     run_folder: Path = Path(),
+    skip: Container[int] = (),
 ) -> None:
     path = Path(os.path.realpath(path))
     logs = [source.store.path.resolve()] if isinstance(source.store, SqliteStore) else []
@@ -241,6 +269,7 @@ async def _copy(
             for _ in range(_SWAP_TRIES):
                 (target := Target(path, run_id)).check_records(copy, copied.branched_at)
                 lacking = await asyncio.to_thread(arrays.pack_into, copy, with_arrays, packed.digests(path))
+                lacking = [it for it in lacking if it not in skip]
                 lacking_past = await add_past(copy, [path] * bool(target.last)) if add_past and copied.has_past else ""
                 if lacking_past or source.doubt:
                     note_lack(copy)
@@ -260,8 +289,9 @@ async def _copy(
             "folder beside the file"
         )
     if faults := [*faults, *filter(None, [lacking_past])]:
-        count = f"{copied.head} commands" if source.doubt else "every command"
-        raise (MayLackCommands if source.doubt else UsageError)(f"{path} has {count}, but {'. Also, '.join(faults)}")
+        if source.doubt:
+            raise MayLackCommands(f"{path} has {copied.head} commands, but {'. Also, '.join(faults)}")
+        raise Incomplete(path, ". Also, ".join(faults))
 
 
 class _Copied(NamedTuple):

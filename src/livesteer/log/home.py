@@ -5,7 +5,7 @@
    that file's owner lock, so a gateway that still has the old file acks nothing more. The old file is then a copy.
 3. `replace` and `init --resume` name the next gateway's host in the home. That hands the log to one folder, which has
    the same path on that host. Until its gateway starts, nobody knows where it runs, so no file counts as the home.
-4. A restore into another folder names that folder in each old log that it can reach. For etcd, see succession.py.
+4. A restore or a take-over names its new folder in each old log that it can reach. For etcd, see succession.py.
 5. In every other case in which the home can't be reached, a person must say `livesteer adopt`.
 
 A log of formats 1 to 5 names no home. Its mark says where it was last written, and that place counts as its home.
@@ -26,7 +26,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from livesteer.log import marks
+from livesteer.log import endings, marks
 from livesteer.log.records import Damaged
 from livesteer.log.restoring import plant_file
 from livesteer.log.sqlite import SqliteStore
@@ -67,6 +67,11 @@ class Home(Struct, frozen=True):
     heir: int = 0  # the `marks.host_code` of the host that the log has been handed to, until its gateway starts
     ended_in: Place | None = None  # the last home of a log that a restore into `folder` has ended
 
+    @property
+    def is_end(self) -> bool:
+        """Whether it names the log's successor. No other home has its data at the top of its folder."""
+        return self.data == self.folder
+
 
 class Is(Enum):
     """What a log's file is."""
@@ -98,6 +103,8 @@ class Found(NamedTuple):
     def why_not_home(self) -> str:
         assert self.home
         log, there = self.way[0].path, self.home.folder.path
+        if self.home.is_end:
+            return endings.why_ended(there)
         if self.state is Is.UNKNOWN:
             machine = self.home.data.machine and f" on {self.home.data.machine}"
             return (
@@ -235,32 +242,18 @@ def holds_end(folder: Path, cluster: Cluster) -> bool:
 
 
 def restored_into(folder: Path, cluster: Cluster) -> Path | None:
-    """The other folder whose restore has ended this log. No other home has its data at the top of its folder."""
-    if cluster.log.endpoints:
-        for note in restore_notes(folder, cluster):
-            with suppress(OSError):
-                return Path(os.fsdecode(note.read_bytes()))
-        return None
+    """The other folder whose restore or take-over has ended this log."""
+    if endings.why_closed(folder, cluster) or cluster.log.endpoints:
+        return endings.successor_of(folder, cluster)
     home = find(log_of(folder, cluster), folder, cluster).home
-    return home.folder.path if home and home.data == home.folder else None
-
-
-def restore_notes(folder: Path, cluster: Cluster) -> list[Path]:
-    """Where a restore may have noted the end of a log in etcd: in this folder, and in those that it was copied from."""
-    marked = [it.data_root.parent for it in marks.read_marks(marks.marks_in(folder, cluster)).values()]
-    folders = [folder, Path(cluster.written_in.partition(":")[2] or folder), *marked]
-    return [marks.mark_in(it, cluster.log_id, 0).with_name(f"{cluster.log_id}-restored-into") for it in folders]
-
-
-def why_ended(restored: Path) -> str:
-    return f"the run was restored into {restored}. Go on there, or move that folder away and run `livesteer adopt` here"
+    return home.folder.path if home and home.is_end else None
 
 
 def folder_of_home(folder: Path, cluster: Cluster) -> Path | None:
     """The folder in which the run last went on, if that is another one, can be read, and still holds the run."""
     home = None if cluster.log.endpoints else find(log_of(folder, cluster), folder, cluster).home
     marked = {it.data_root.parent for it in marks.read_marks(marks.marks_in(folder, cluster)).values()}
-    others = [home.folder.path] if home else [*filter(None, [restored_into(folder, cluster)]), *sorted(marked)]
+    others = [*filter(None, [endings.successor_of(folder, cluster)]), *([home.folder.path] if home else sorted(marked))]
     return next((it for it in others if cluster_in(it, cluster) and not it.samefile(folder)), None)
 
 
@@ -281,9 +274,9 @@ def check_is_newest(folder: Path, cluster: Cluster, doubts_unused: bool = True, 
 
     One that gives the gateway another host `doubts_unused`: if none has started here, it may have run in a copy.
     """
+    if why := endings.why_closed(folder, cluster):
+        raise UsageError(why)
     if cluster.log.endpoints:
-        if later := restored_into(folder, cluster):
-            raise UsageError(why_ended(later))
         return
     found = find(log := log_of(folder, cluster, data), folder, cluster)
     if found.state in (Is.BEHIND, Is.UNKNOWN):
@@ -312,7 +305,7 @@ async def take_over(store: SqliteStore, folder: Path, cluster: Cluster, heir: in
     """
     found = find(store.path, folder, cluster)
     if found.state is Is.BEHIND or (found.state is Is.UNKNOWN and not (adopts or _is_promised(found, cluster))):
-        raise Damaged(found.why_not_home)
+        raise (endings.Ended if found.home and found.home.is_end else Damaged)(found.why_not_home)
     if not found.way:
         return
     own, old = found.way[0], found.way[-1]
@@ -369,7 +362,7 @@ async def hand_on(folder: Path, cluster: Cluster, heir: int) -> None:
 
 
 async def leave_for(restored: Path, folder: Path, cluster: Cluster) -> bool:
-    """Takes this folder's SQLite log from it, since a restore has begun another. False if it can't be reached."""
+    """Takes this folder's SQLite log from it, since `restored` has begun another. False if it can't be reached."""
     log, place = log_of(folder, cluster), Place.of(restored)
     is_in_reach = os.path.exists(log) or not _marked_logs(folder, cluster)
     with suppress(SteeringError, OSError):

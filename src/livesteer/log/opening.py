@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from livesteer.log import chain, home, marks, restoring, twins
+from livesteer.log import chain, endings, home, marks, restoring, twins
 from livesteer.log.command_log import CommandLog
 from livesteer.log.fence import Fence
 from livesteer.log.marker import Marker
@@ -93,8 +93,7 @@ async def open_log(
     is_marked = run_folder or cluster.log.peers  # The run's own members rely on every gateway's marks.
     kept = [marks.mark_in(run_folder or Path(folder), cluster.log_id, gateway_index)] if is_marked else []
     heeded = marks_in(run_folder, cluster) if run_folder else []
-    if run_folder and cluster.log.endpoints and (later := home.restored_into(run_folder, cluster)):
-        raise Damaged(home.why_ended(later))
+    ending = endings.why_closed(run_folder, cluster) if run_folder else ""
     if run_folder:
         twins.introduce(run_folder, cluster)
         heeded += twins.marks_of_twins(run_folder, cluster)
@@ -116,18 +115,32 @@ async def open_log(
         store, place = SqliteStore(path, cluster.origin, marks=heeded), str(path)
         kept.insert(0, marks.mark_beside(path.resolve()))
     try:
-        if run_folder and isinstance(store, SqliteStore):
-            await home.take_over(store, run_folder, cluster)
+        if run_folder and isinstance(store, SqliteStore) and not ending:
+            ending = await _take_home(store, run_folder, cluster)
         log = await _open_when_there(store, cluster, gateway_index, heeded, waits, vet)
-    except BaseException:
+    except BaseException as error:
         await store.close()
+        if ending and isinstance(error, Unavailable):
+            raise Damaged(ending) from error
         raise
+    if ending:  # The log can still be read.
+        log.end(ending)
+        return log
     host = marks.host_code(cluster, gateway_index)
     log.marker = Marker(kept, place, os.path.abspath(folder) * store.shared, host, fence) if kept else None
     if fence and not store.shared and log.position:
         with suppress(Unavailable):
             await log.refresh()  # The marks then show that this gateway uses this folder.
     return log
+
+
+async def _take_home(store: SqliteStore, folder: Path, cluster: Cluster) -> str:
+    """Returns why it can't, if the log has been ended."""
+    try:
+        await home.take_over(store, folder, cluster)
+    except endings.Ended as ending:
+        return str(ending)
+    return ""
 
 
 async def _open_when_there(

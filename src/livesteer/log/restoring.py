@@ -100,6 +100,13 @@ async def make_seed(
     return Seed(run_id, origin, restore, log.attempt)
 
 
+def copy_backup(backup: Path, path: Path) -> None:
+    try:
+        _copy(backup, path)
+    except (sqlite3.Error, OSError, Unavailable) as error:
+        raise UsageError(f"cannot restore from {backup}: {error}") from error
+
+
 def _copy(backup: Path, path: Path) -> str:
     check_not_parted(backup)
     path.touch(0o600)

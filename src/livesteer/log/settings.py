@@ -49,6 +49,11 @@ def unpack_problem(path: Path, folder: Path, run_id: str) -> None:
         problem_file(folder, run_id).write_bytes(note)
 
 
+def run_in(path: Path) -> str:
+    """The id of the run that the backup is from. Those of formats 1 to 4 don't say."""
+    return str(next(iter(_values(path, _RUN)), ""))
+
+
 def source_of(path: Path) -> tuple[Path, Cluster] | None:
     """The folder that the backup was taken from, if that can be read from here and still holds the run."""
     for folder in [Path(os.fsdecode(it)) for it in _values(path, _FOLDER)]:

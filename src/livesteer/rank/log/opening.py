@@ -42,7 +42,7 @@ from livesteer.rank.collectives.failures import end_job
 from livesteer.rank.log.launched import check_launch
 from livesteer.rank.log.ledger import decode_command, may_have_blobs
 from livesteer.rank.log.sender import Sender
-from livesteer.rank.log.takeover import Lookout, check_not_replaced
+from livesteer.rank.log.takeover import Lookout
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -159,13 +159,13 @@ class LogSource:
         if skip or revise:
             raise UsageError(f"a resume no longer takes skip or revise, nor their variables. {_CHANGING_THE_PAST}")
         cluster = load_cluster(self._folder)
-        check_not_replaced(Path(self._folder), cluster.run_id)
         if cluster.branch and progress and os.environ.get("LIVESTEER_MUST_STAND"):  # `WhatIf.start` sets it.
             end = cluster.branch.end
             if end.has_reached_end(progress.step, progress.time):
                 raise UsageError(
                     f"the solver's checkpoint is of step {progress.step}, so the branch can't stand at its end. Make "
-                    "the branch again, or read what it has kept with livesteer.open, or go on with `livesteer run`"
+                    "the branch again, or read what it has kept with livesteer.open, or go on with "
+                    f"`livesteer run --resume --dir {self._folder} -- SOLVER`"
                 )
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.origin)

@@ -15,7 +15,7 @@ from threading import Thread
 from typing import TypeVar
 
 from livesteer.log.disk import sync_folder
-from livesteer.model.errors import SteeringError, UsageError
+from livesteer.model.errors import SteeringError
 
 T = TypeVar("T")
 _GLANCE_S = 0.25
@@ -29,22 +29,6 @@ def started_file(folder: Path, run_id: str) -> Path:
 def closed_file(folder: Path, run_id: str) -> Path:
     """It holds the number of the last attempt to have closed, by which `tend` tells an end from a death."""
     return folder / f"closed-{run_id}"
-
-
-def replaced_file(folder: Path, run_id: str) -> Path:
-    """It names the folder of the branch that has taken the run's place. It is empty until that can be started."""
-    return folder / f"replaced-{run_id}"
-
-
-def check_not_replaced(folder: Path, run_id: str, takes_over: bool = False) -> None:
-    with suppress(FileNotFoundError):
-        if branch := os.fsdecode((path := replaced_file(folder, run_id)).read_bytes()):
-            raise UsageError(
-                f"the branch in {branch} has taken this run over, so go on there. To give that up with all that it "
-                f"has acked, remove it and {path}"
-            )
-        if not takes_over:
-            raise UsageError(f"a take-over has not finished. If it was killed, run it again, or else remove {path}")
 
 
 def attempt_in(path: Path) -> int:
