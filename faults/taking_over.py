@@ -17,9 +17,9 @@ from livesteer.log.sqlite import SqliteStore
 from livesteer.model.cluster import Cluster
 
 
-def branch_record(log: WholeLog, wish: branch.Wish, run_id: str) -> bytes:
+def branch_record(log: WholeLog, wish: branch.Wish, run_id: str, whole: branch.Past | None = None) -> bytes:
     """The one that follows these records, which must have been cut as the wish needs."""
-    branch.begin(draft := Draft(log.state), log.past(), wish, run_id, log.run_id, log.state.control.attempt)
+    branch.begin(draft := Draft(log.state), log.past(), wish, run_id, log.run_id, log.state.control.attempt, whole)
     return draft.record(0) or b""
 
 

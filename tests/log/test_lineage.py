@@ -61,9 +61,16 @@ def test_a_branch_is_another_run(ours, theirs):
 
 @pytest.mark.parametrize("branch", ["", "twig"])
 def test_a_restored_log_takes_over_only_its_own_runs_skips(branch):
-    progress = Progress("run", 9, 2, b"", skipped=[1], lineage=Control(branch=branch).lineage)
-    resume._catch_up_with(draft := restored(Control(), [1, 2]), resume.Past("run", b"", []), progress)
+    progress = Progress("run", 9, 2, b"", skipped=[1], lineage=Control().lineage)
+    resume._catch_up_with(draft := restored(Control(branch=branch), [1, 2]), resume.Past("run", b"", []), progress)
     assert draft.control.skipped == (set() if branch else {1})
+
+
+def test_a_restored_log_refuses_a_checkpoint_of_its_branch():
+    progress = Progress("run", 9, 2, b"", skipped=[1], lineage=Control(branch="twig").lineage)
+    with pytest.raises(BadRequest, match="another branch"):
+        resume._catch_up_with(draft := restored(Control(), [1, 2]), resume.Past("run", b"", []), progress)
+    assert not draft.control.skipped
 
 
 async def test_the_ack_of_a_repeat_that_a_restore_has_kept_agrees_with_the_logs_lineage():

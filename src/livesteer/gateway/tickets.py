@@ -56,7 +56,10 @@ class Tickets:
     async def outcome(self, caller: Caller, request: api.Await) -> Outcome:
         outcome = await self._outcome(caller, request)
         if request.checkpoint and outcome.status == "applied":
-            await self._recorder.until(lambda: any([it.step >= (outcome.step or 0) for it in self._log.checkpoints]))
+            step, index = outcome.step or 0, outcome.index  # An abandoned attempt's may have a later step.
+            await self._recorder.until(
+                lambda: any([it.step >= step and it.index >= index for it in self._log.checkpoints])
+            )
         return outcome
 
     async def _outcome(self, caller: Caller, request: api.Await) -> Outcome:

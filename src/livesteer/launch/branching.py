@@ -237,7 +237,7 @@ def _seed(
         stored = [it for (it,) in database.execute("SELECT record FROM records ORDER BY position")]
         log = WholeLog(whole.run_id, stored := list(branch.cut(stored, whole.run_id, last)))
         (draft := Draft(log.state)).checkpoints = [listed] if listed else []
-        branch.begin(draft, log.past(), wish, cluster.run_id, control.branch or whole.run_id, attempt)
+        branch.begin(draft, log.past(), wish, cluster.run_id, control.branch or whole.run_id, attempt, past)
         if remains and not remains.has_every_command(last):  # Clients then take new names, as after a restore.
             draft.control = replace(draft.control, taken_over=())
         stored.append(draft.record(0) or b"")

@@ -56,6 +56,11 @@ class Wish(NamedTuple):
     until_time: float | None = None
     takes_over: bool = False
 
+    @property
+    def changes(self) -> list[int]:
+        """The steps of the additions that do more than look."""
+        return [it.at_step or 0 for it in self.additions if it.key or it.name not in _LOOKING]
+
     def is_beyond(self, step: int, time: float | None) -> bool:
         if self.until_time is not None:
             return time is not None and time > self.until_time
@@ -76,14 +81,30 @@ class Past(NamedTuple):
         ahead = self.state.actions.get(index) if self.commands[index - 1].name == GROUP else None
         return ahead or next(iter(self.outcomes[index - 1 : index]), None)
 
-    def inherited(self, wish: Wish) -> set[int]:
-        """The entries that have applied by the branch's end, or are additions that are due by then.
+    def reached(self) -> int:
+        """The last step that the log shows this run to have taken, or to have in common with its own parent."""
+        it = self.state.branching or Branching()
+        own = [self.as_run(index) for index in range(it.inherited + 1, len(self.commands) + 1)]
+        common = [step for step in (it.parent_step, it.changed_step, it.until_step) if step is not None]
+        steps = [self.state.control.last_step, *[ran.step for ran in own if ran]]
+        steps += [min(common)] if it.parent_step is not None and it.until_time is None else []
+        return max([step for step in steps if step is not None], default=-1)
 
-        The log doesn't say which step first reached a time. So those of the first step that is beyond it are inherited
-        too, and the ranks leave them out if they stand before that.
+    def inherited(self, wish: Wish) -> set[int]:
+        """The entries that the branch may come to by its end. The ranks give up those that they don't reach.
+
+        After a change, the log's model times say nothing of the step at which a branch will end.
         """
         if wish.takes_over:
             return set(range(1, len(self.commands) + 1))
+        is_changed = wish.skip or wish.changes or self.state.control.changes
+        return self.due_by(Wish() if is_changed and wish.until_time is not None else wish)
+
+    def due_by(self, wish: Wish) -> set[int]:
+        """The entries that have applied by that end, or are additions that are due by then.
+
+        The log doesn't say which step first reached a time. So this has those of the first step that is beyond it.
+        """
         ran = {it: self.as_run(it) for it in range(1, len(self.commands) + 1) if it not in self.state.control.skipped}
         steps = {index: (it.step or 0, it.time) for index, it in ran.items() if it}
         steps = {it: (self.commands[it - 1].at_step or 0, None) for it in self.state.control.added if it in ran} | steps
@@ -106,7 +127,7 @@ class Past(NamedTuple):
         last = min([last, *[it - 1 for it in wish.skip if not self.as_run(it)]])
         end = Branching(until_step=wish.until_step, until_time=wish.until_time)
         found = [it for it in self.state.checkpoints.values() if it.step < min(steps, default=math.inf)]
-        found = [it for it in found if it.index <= last and not end.has_reached_end(it.step, it.time)]
+        found = [it for it in found if it.index <= last and not end.may_have_reached_end(it.step, it.time)]
         return sorted(found, key=lambda it: it.step)[::-1]
 
 
@@ -119,7 +140,8 @@ def check(past: Past, wish: Wish) -> None:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
     if late := [it.at_step for it in wish.additions if wish.is_beyond(it.at_step or 0, None)]:
         raise BadRequest(f"an addition is for step {late[0]}, and the branch ends at step {wish.until_step}")
-    inherited = [it for it in sorted(past.inherited(wish) - skipped) if _is_monitor(past.commands[it - 1])]
+    due = past.inherited(wish) if wish.takes_over else past.due_by(wish)
+    inherited = [it for it in sorted(due - skipped) if _is_monitor(past.commands[it - 1])]
     names = {past.commands[it - 1].args["name"]: it for it in inherited[::-1] if _may_apply(past.as_run(it))}
     for name in [it.args["name"] for it in wish.additions if _is_monitor(it)]:
         if name in names:
@@ -144,14 +166,19 @@ def cut(stored: Iterable[bytes], run_id: str, last: int) -> Iterator[bytes]:
         link = records.tag_of(data)
 
 
-def begin(draft: Draft, past: Past, wish: Wish, run_id: str, parent: str, attempt: int) -> None:
-    """`draft` and `past` are of the log as it has been cut. `attempt` is the newest that the parent has had."""
+def begin(
+    draft: Draft, past: Past, wish: Wish, run_id: str, parent: str, attempt: int, whole: Past | None = None
+) -> None:
+    """`draft` and `past` are of the log as it has been cut, and `whole` is of all of it, if that is longer.
+
+    `attempt` is the newest that the parent has had.
+    """
     state, last = draft.state, draft.head
     draft.control = control = _clipped(draft.control, last)
     inherited = past.inherited(wish)
     others = set(range(1, last + 1)) - inherited - control.skipped  # They had not run by the end.
     idle = {it for it in inherited if not wish.takes_over and _is_idle(past.commands[it - 1])} - control.skipped
-    changes = [it.at_step or 0 for it in wish.additions if it.key or it.name not in _LOOKING]
+    changes = wish.changes
     changed = leave_out(draft, past, {it for it in wish.skip if it <= last}, min(changes, default=math.inf))
     draft.skip(idle | others, ())
     for index, it in state.actions.items():  # Those that may now run otherwise, or not at all, are waiting again.
@@ -171,7 +198,9 @@ def begin(draft: Draft, past: Past, wish: Wish, run_id: str, parent: str, attemp
     )
     ends = wish.until_step, wish.until_time, wish.takes_over
     changed_step = int(changed) if changed < math.inf else None
-    branching = Branching(parent, attempt, draft.head, revisable, changed_step, added_step, *ends)
+    branching = Branching(
+        parent, attempt, draft.head, revisable, changed_step, added_step, *ends, (whole or past).reached()
+    )
     ours = min(changed, math.inf if wish.until_step is None else wish.until_step + 1)
     control = draft.control
     draft.control = replace(

@@ -223,12 +223,23 @@ def _check_entries(draft: Draft, past: Past, progress: Progress) -> None:
 
 
 def _check_parents(control: Control, progress: Progress) -> None:
-    """One of the parent's must be from before the branch's first addition, and before its end."""
-    if (it := control.branching) and (not progress.lineage or progress.lineage.branch != control.branch):
-        if it.has_reached_end(progress.step, progress.time):
-            raise _contradiction(f"it is the parent's, of step {progress.step}, which is not before this branch's end")
-        if it.added_step is not None and progress.step >= it.added_step:
-            raise _contradiction(f"it is the parent's, so it lacks this branch's addition of step {it.added_step}")
+    """Another run's checkpoint must be an ancestor's, from before the first addition and the end of each branch since.
+
+    Its index and hash can't show that, since additions run out of turn.
+    """
+    theirs = progress.lineage or Lineage()
+    owner, it = theirs.branch or progress.run_id, control.branching
+    if owner == (control.branch or progress.run_id) and (theirs.branch == control.branch or not it):
+        return
+    if not (it and owner == it.parent):
+        if theirs.branch and not (control.branch and theirs.epoch in (0, *control.epochs)):
+            raise _contradiction(f"it is from another branch of the run, {owner}, and may hold that one's changes")
+        if any([progress.attempt <= attempt and progress.step >= step for attempt, step in control.branched]):
+            raise _contradiction(f"it is from run {owner}, and this branch has changed its step {progress.step}")
+    if it and it.has_reached_end(progress.step, progress.time, progress.slack):
+        raise _contradiction(f"it is the parent's, of step {progress.step}, which is not before this branch's end")
+    if it and it.added_step is not None and progress.step >= it.added_step:
+        raise _contradiction(f"it is the parent's, so it lacks this branch's addition of step {it.added_step}")
 
 
 def _check_skips(progress: Progress, control: Control) -> None:

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import re
 import struct
+from bisect import bisect_left
 from collections import OrderedDict
 from collections.abc import Iterable
 
@@ -24,7 +25,9 @@ from livesteer.wire.api import PIPELINE_MAX
 
 CLIENTS_MAX = 16_384
 # So many actions that have run or been cancelled are kept. Older ones are looked up in the records.
+# The outcomes of additions and of alarms' firings are always kept, since ranks and gateways act on them.
 ACTIONS_MAX = 16_384
+_WHOLE_ACTIONS_FORMAT = 7  # the first whose snapshots keep those
 CHECKPOINTS_MAX = 1024
 CLIENT_BYTES_MAX = 8 << 20
 SNAPSHOT_EVERY_BYTES = 4 << 20
@@ -109,6 +112,7 @@ class State(Struct):
     with_orders: list[int] = []  # These entries may begin or end a record or an alarm.
     acting: Acting = msgspec.field(default_factory=Acting)
     checkpoints: dict[str, Checkpoint] = {}  # They are listed by path, the oldest first.
+    doubted: set[str] = set()  # These of them are an earlier attempt's, from steps that this one may yet change.
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # Finding a plain dict's first key slows down as keys are dropped.
@@ -128,6 +132,8 @@ class State(Struct):
             state.crc = None  # It lacks `old_closings`, so the records are read in its place.
         if not state.acting.is_whole and state.kinds:
             state.crc = None  # It lacks `acting`.
+        if snapshot[0] < _WHOLE_ACTIONS_FORMAT and state.control.reopened and len(state.actions) >= ACTIONS_MAX:
+            state.crc = None  # It may have dropped the outcome of an addition or a firing.
         state.acting.is_whole = True
         return state
 
@@ -160,12 +166,17 @@ class State(Struct):
             ran = [it for it in record.all_outcomes() if it.status in RAN and (it.closing or may_be_closing)]
             self.old_closings |= {it.index: it.step or 0 for it in ran}
         self.revised.update({it.index: it for it in record.revisions})
+        if self.doubted:
+            self._unlist_abandoned(record)
         ran_again = any(it.index in self.actions for it in record.actions)
         for action in record.actions:
             self._note_action(action)
         for saved in record.checkpoints:
             others = [it for it in self.checkpoints.items() if it[0] != saved.path]
             self.checkpoints = dict([*others, (saved.path, saved)][-CHECKPOINTS_MAX:])
+            self.doubted = self.doubted.intersection(self.checkpoints) - {saved.path}
+        if record.control and record.control.attempt > self.control.attempt:
+            self.doubted = set(self.checkpoints)
         self.control = record.control or self.control
         if record.control or ran_again:  # A fork may have undone some actions, or moved them.
             self.acted_step = _latest(self.actions.values())
@@ -219,8 +230,24 @@ class State(Struct):
             return
         self.scheduled.discard(action.index)
         self.actions[action.index] = action
-        if len(self.actions) > ACTIONS_MAX:
-            del self.actions[next(iter(self.actions))]
+        while len(self.actions) > ACTIONS_MAX + len(self.control.added) + len(self.with_orders):
+            oldest = self.actions.pop(next(iter(self.actions)))
+            if oldest.index in self.control.added or self._is_of_a_monitor(oldest.index):
+                self.actions[oldest.index] = oldest
+
+    def _is_of_a_monitor(self, index: int) -> bool:
+        at = bisect_left(self.with_orders, index)
+        return self.with_orders[at : at + 1] == [index]
+
+    def _unlist_abandoned(self, record: Record) -> None:
+        """An earlier attempt's checkpoint no longer fits once this one has applied, by its step, a command it lacks."""
+        firings = [it for it in record.actions if it.index not in self.actions and self._is_of_a_monitor(it.index)]
+        for outcome in [it for it in (*firings, *record.outcomes) if it.status != "skipped" and it.step is not None]:
+            first_step = (outcome.step or 0) + 1 if outcome.closing else outcome.step or 0  # that has its effect
+            self.doubted = {it for it in self.doubted if self.checkpoints[it].step >= first_step}
+            for path in [it for it in self.doubted if self.checkpoints[it].index < outcome.index]:
+                self.doubted.remove(path)
+                del self.checkpoints[path]
 
     def _remember(self, decision: Decision, index: int) -> None:
         client = self.clients.pop(decision.client, None) or ClientState()

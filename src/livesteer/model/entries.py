@@ -22,6 +22,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.model.beats import slack_of
 from livesteer.model.lineage import Lineage
 from livesteer.model.shortfall import Shortfall
 
@@ -287,6 +288,7 @@ class Progress(Struct, frozen=True):
     duties: dict[str, bytes] = {}  # what the ranks have worked out for them
     names: list[int] = []  # of the newest entries, by `name_of`, for a log that is restored from before them
     lineage: Lineage | None = None  # formats 1 to 4 have none
+    slack: float = 0.0  # of `time`, by `slack_of`
 
     def known_outcomes(self) -> list[Outcome]:
         """`outcomes`, from a checkpoint of any format."""
@@ -313,12 +315,16 @@ class Branching(Struct, frozen=True, omit_defaults=True):
     until_step: int | None = None  # It stands at the first step that reaches this, or `until_time`.
     until_time: float | None = None
     takes_over: bool = False
+    parent_step: int | None = None  # The parent is known to have taken the steps up to this one. Format 6 doesn't say.
 
-    def has_reached_end(self, step: int, time: float | None) -> bool:
-        """A clock that adds up its steps rounds, so that ten steps of 0.1 come to less than 1."""
+    def has_reached_end(self, step: int, time: float | None, slack: float = 0.0) -> bool:
+        """Only the ranks know a step's `slack`, which `slack_of` explains. Without it this may be false at the end."""
         if self.until_time is not None and time is not None:
-            return time >= self.until_time - 1e-9 * abs(self.until_time)
+            return time + slack >= self.until_time
         return self.until_step is not None and step >= self.until_step
+
+    def may_have_reached_end(self, step: int, time: float | None) -> bool:
+        return self.has_reached_end(step, time, slack_of(time or 0.0))
 
     @property
     def has_end(self) -> bool:

@@ -13,6 +13,11 @@ class Lineage(Struct, frozen=True, array_like=True):
     branch: str = ""  # the run's id, if it is a branch of the one that began the log
     turns: tuple[tuple[int, int], ...] = ()  # After so many commands, that epoch's follow. The first are epoch 0's.
 
+    @property
+    def epoch(self) -> int:
+        """The newest."""
+        return self.turns[-1][1] if self.turns else 0
+
     def epoch_of(self, index: int) -> int:
         return next((epoch for count, epoch in reversed(self.turns) if count < index), 0)
 
