@@ -14,6 +14,7 @@ from livesteer.gateway import Gateway
 from livesteer.model.errors import Unauthorized, Unavailable, UsageError
 
 _CHUNK_BYTES = 1 << 20
+_STORING_S = 30.0
 
 
 class BackupRoute:
@@ -36,7 +37,7 @@ class BackupRoute:
         with tempfile.TemporaryDirectory(prefix="livesteer-backup-", ignore_cleanup_errors=True) as scratch:
             path = Path(scratch) / "backup"
             async with self._one_at_a_time:
-                await gateway.past.collector.drain(1.0)
+                await gateway.store_what_waits(_STORING_S)
                 try:
                     await export_live(gateway.log, gateway.cluster, self._folder, gateway.folder, path, in_thread)
                 except UsageError as error:

@@ -6,6 +6,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -54,6 +55,7 @@ from livesteer.wire.receipts import Receipts
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
+_STORING_S = 3.0  # A backup takes a longer silence for a gateway's death.
 logger = logging.getLogger(__name__)
 
 
@@ -111,8 +113,8 @@ class Gateway:
         self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self._track_store)
         self.services[tree.Who] = self.presence.serve
         self.services[tree.Unsaved] = self._tell_unsaved
-        self.services[tree.Trade] = self.past.copies.serve
-        self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self._collect_last)
+        self.services[tree.Trade] = self._trade
+        self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self._collect_last, self._catch_up)
         mover = Mover(cluster, log, self.children, self.index, (self.blobs, self.past.copies))
         self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
         self.spawn(mover.keep_up())
@@ -191,6 +193,9 @@ class Gateway:
         """Whether the simulation may still need it, which ranks that can't be heard also do, in order to close."""
         closed = self.log.sealed and self.log.saved >= self.log.head
         return self.children.ranks_at_work() or bool(self.run_state.published and not (closed or self.run_state.dead))
+
+    def maps_problem(self) -> str:
+        return self.tracks.problem()
 
     def unsaved(self) -> dict[str, str]:
         return self._track_copies.unsaved() | self.past.unsaved()
@@ -308,6 +313,26 @@ class Gateway:
         """Before a new attempt makes the nodes forget what they hold."""
         await self.past.take_last_turns()
         await self._track_copies.finish()
+
+    async def _catch_up(self, ranks: tree.CatchUp) -> int:
+        """With a branch's ranks, which wait for it. Returns the index of the newest firing."""
+        firing = await self.past.catch_up_with(ranks)
+        if ranks.has_maps:
+            await self.tracks.store_finals(self._loop.time() + _STORING_S)
+        return firing
+
+    async def store_what_waits(self, timeout_s: float) -> None:
+        """For a backup: the rows that are on their way, and the maps that wait on the nodes."""
+        with suppress(SteeringError, TimeoutError):  # The backup then has what is stored.
+            async with asyncio.timeout(timeout_s):
+                await self.past.collector.drain(1.0)
+                if self.run_state.monitors.revision and self.run_state.heard:
+                    await self.tracks.store_finals(self._loop.time() + timeout_s)
+
+    async def _trade(self, link: Link, trade: tree.Trade) -> None:
+        if trade.begins_backup:
+            await self.store_what_waits(_STORING_S)
+        await self.past.copies.serve(link, trade)
 
     def _run_state_changed(self) -> None:
         self.queries.run_state_changed()

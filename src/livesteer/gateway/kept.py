@@ -53,7 +53,7 @@ class _Moment:
     def lacks_one(self, held: Account | None, reached: float | None) -> bool:
         """Whether a map after the `held` one may have been due by now, given the last multiple that can have been."""
         step, time = (held.step, held.time) if held else (self._track.step, self._track.time)
-        last = (multiple_at if held else multiple_before)(self._args, step, time)
+        last = held.multiple(self._args) if held else multiple_before(self._args, step, time)
         if reached is None or not reached > last:
             return False
         if self._time is not None:

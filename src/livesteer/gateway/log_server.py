@@ -1,4 +1,4 @@
-"""Serves the log to rank 0, at the start and the end of an attempt."""
+"""Serves the log to rank 0, at the start and the end of an attempt, and while a branch waits for its gateway."""
 
 from __future__ import annotations
 
@@ -35,8 +35,9 @@ class LogServer:
         recorder: Recorder,
         tallies: Tallies,
         collect_last: Callable[[], Awaitable[None]],
+        catch_up: Callable[[tree.CatchUp], Awaitable[int]],
     ) -> None:
-        self._collect_last = collect_last
+        self._collect_last, self._catch_up = collect_last, catch_up
         self._cluster, self._log, self._recorder, self._tallies = cluster, log, recorder, tallies
 
     async def serve(self, link: Link, request: Any) -> None:
@@ -71,6 +72,10 @@ class LogServer:
                 return tree.Granted(await log.seal(request.attempt, request.step))
             case tree.Fetch():
                 return await self._page(request)
+            case tree.CatchUp():
+                if request.attempt < log.attempt:
+                    raise BadRequest(f"attempt {log.attempt} of this run has begun")
+                return tree.Granted(await self._catch_up(request))
             case tree.Finish():
                 await log.list_checkpoints(request.attempt, request.checkpoints)
                 # The agents know more than rank 0 does, such as how many pieces were touched, so they go first.

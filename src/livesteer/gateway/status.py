@@ -65,6 +65,8 @@ class Source(Protocol):
 
     def is_short(self) -> bool: ...
 
+    def maps_problem(self) -> str: ...
+
     def unsaved(self) -> dict[str, str]: ...
 
     def traffic(self) -> dict[str, float]: ...
@@ -95,7 +97,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     problems = [*troubles, *log.store.slow_disks.values()]
     applied = min(log.saved, run_state.applied) if run_state.published else log.saved
     logged = log.head
-    problems += gateway.past.problems()
+    problems += [*gateway.past.problems(), gateway.maps_problem()]
     if log.is_unread:
         logged, applied = max(vitals.held, run_state.applied), run_state.applied
         problems.append("the log has not been read yet, so the budget and the counts of commands are the nodes'")

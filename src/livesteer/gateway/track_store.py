@@ -30,7 +30,7 @@ from livesteer.model.errors import Unavailable
 from livesteer.model.monitors import Monitor
 from livesteer.past.store import Store
 from livesteer.tracks.finals import Offer
-from livesteer.tracks.interim import STORED_MAX, multiple_at
+from livesteer.tracks.interim import STORED_MAX
 from livesteer.tracks.mending import mend
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account, Loss
@@ -43,6 +43,8 @@ COPIES_MAX = 64
 
 _ATTEMPTS_MAX = 4  # whose copies of one track are kept
 _PART_TILES = 2048  # 8 MiB
+_WRITE_BYTES = 4 << 20
+_OVERSHOOT = 128  # Interim maps may pass their room by one part in so many of the store's limit.
 _SHEET, _MAP, _PART = "sheet/", "map/", "part/"
 _TRIES = 3
 
@@ -67,6 +69,7 @@ class TrackStore:
     def __init__(self, gateway: int, past: Past) -> None:
         self._gateway, self._past, self._copies = gateway, past, past.copies
         self.offered: list[Offer] = []  # The nodes hold these final maps, and the store does not yet.
+        self._measuring: tuple[Store | None, int] = None, 0  # Its maps are measured again at this `added_note_bytes`.
 
     @property
     def attempt(self) -> int:
@@ -161,25 +164,50 @@ class TrackStore:
         held = await self._copies.read(partial(_interim_versions, offer.order.index))
         return version_of(offer.attempt, offer.step or 0, False) in held.values()
 
-    async def write_interim(self, sheet: Sheet) -> None:
-        place = int(multiple_at(sheet.order.args, sheet.account.step, sheet.account.time) % STORED_MAX)
+    async def write_interim(self, sheets: list[Sheet]) -> None:
+        """The time that it takes for a map doesn't depend on how many are stored."""
         await self._copies.here(Store.check_room)
-        await self.write(sheet, version_of(sheet.attempt, sheet.account.step, False), f".{place}")
+        copies = {}
+        for it in sheets:
+            place = int(it.account.multiple(it.order.args) % STORED_MAX)
+            copies[f"{it.order.index}.{it.attempt}.{place}"] = it, version_of(it.attempt, it.account.step, False)
+        await self._write(copies)
+        await self._copies.here(self._make_room_for_maps)
 
-    async def write(self, sheet: Sheet, version: Version, place: str = "") -> None:
-        monitor, numbers = sheet.order, np.flatnonzero(sheet.tiles.states)
-        key = f"{monitor.index}.{sheet.attempt}{place}"
-        before, slot = await self._past.get(name := _name_of(key, monitor)), 2 * self._gateway
-        if before and before.version >= version:
-            return
-        slot += bool(before and before.data and _decode_head(before.data).slot == slot)
-        starts = range(0, len(numbers), _PART_TILES)
-        for number, start in enumerate(starts):
-            data = await self._copies.here(partial(_pack, sheet.tiles, numbers[start : start + _PART_TILES]))
-            await self._past.put(f"{_PART}{key}/{slot}/{number}", version, data)
-        head = _Head(monitor, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
-        await self._past.put(name, version, codec.encode(head))
-        await self._copies.here(_drop_unwanted)
+    async def write(self, sheet: Sheet, version: Version) -> None:
+        await self._write({f"{sheet.order.index}.{sheet.attempt}": (sheet, version)})
+        await self._copies.here(_drop_old_copies)
+
+    async def _write(self, copies: dict[str, tuple[Sheet, Version]]) -> None:
+        """`copies` are listed by key. Small ones share their writes to the disks."""
+        names = {key: _name_of(key, sheet.order) for key, (sheet, _) in copies.items()}
+        standing = await self._copies.read(lambda store: {key: store.note(name) for key, name in names.items()})
+        parts, heads, size = list[Note](), list[Note](), 0
+        for key, (sheet, version) in copies.items():
+            if (before := standing[key]) and before.version >= version:
+                continue
+            numbers, slot = np.flatnonzero(sheet.tiles.states), 2 * self._gateway
+            if before and before.data and _decode_head(before.data).slot == slot:
+                slot += 1
+            starts = range(0, len(numbers), _PART_TILES)
+            for number, start in enumerate(starts):
+                data = await self._copies.here(partial(_pack, sheet.tiles, numbers[start : start + _PART_TILES]))
+                parts.append(Note(f"{_PART}{key}/{slot}/{number}", version, data))
+                if (size := size + len(data)) >= _WRITE_BYTES:
+                    await self._copies.put_all(parts)
+                    parts, size = [], 0
+            head = _Head(sheet.order, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
+            heads.append(Note(names[key], version, codec.encode(head)))
+        for notes in filter(None, (parts, heads)):
+            await self._copies.put_all(notes)
+        await self._copies.here(partial(_drop_replaced_parts, list(names.values())))
+
+    def _make_room_for_maps(self, store: Store) -> None:
+        """Measuring the maps lists them all. So that is done again only when they may have filled their room."""
+        measured, due_at = self._measuring
+        if store is not measured or store.added_note_bytes >= due_at:
+            room = _drop_old_maps(store)
+            self._measuring = store, store.added_note_bytes + max(room, store.bytes_max // _OVERSHOOT)
 
     def _own_offers(self) -> list[Offer]:
         covers = self._past.coverage.of
@@ -280,25 +308,42 @@ def _most_needed(heads: list[_Head]) -> list[_Head]:
     return sorted(heads, key=lambda it: it.order.closed_step is None and it.key not in last.values())
 
 
-def _drop_unwanted(store: Store) -> None:
-    """The oldest copies and interim maps beyond the limits, and the parts of those that have been replaced."""
+def _drop_replaced_parts(heads: list[str], store: Store) -> None:
     versions = store.holdings().notes
-    names, by_track = store.filled_notes(_SHEET), dict[int, list[_Head]]()
+    _drop(store, [it for head in heads for it in _parts_of(store, head) if versions[it] < versions[head]])
+
+
+def _drop_old_copies(store: Store) -> None:
+    versions, by_track = store.holdings().notes, dict[int, list[_Head]]()
     for head in sorted(_heads(store), key=lambda it: (versions[_name_of(it.key, it.order)], it.key), reverse=True):
         by_track.setdefault(head.order.index, []).append(head)
     kept = {it.key for own in list(by_track.values())[:COPIES_MAX] for it in _most_needed(own)[:_ATTEMPTS_MAX]}
-    parts, interim = store.filled_notes(_PART), store.filled_notes(_MAP)
-    sizes, room = Counter[str](), store.bytes_max // 2
-    for name, size in parts.items():
+    _drop_with_parts(store, [it for it in store.filled_notes(_SHEET) if _key_in(it) not in kept])
+
+
+def _drop_old_maps(store: Store) -> int:
+    """Interim maps may take half of the store's limit. Returns how much of that is left."""
+    versions, sizes, room, unwanted = store.holdings().notes, Counter[str](), store.bytes_max // 2, []
+    for name, size in store.filled_notes(_PART).items():
         sizes[_key_in(name)] += size
-    for key in map(_key_in, sorted(interim, key=versions.__getitem__, reverse=True)):
-        if room > 0:
-            kept.add(key)
-        room -= sizes[key]
-    begun = {_key_in(name): version for name, version in versions.items() if name.startswith((_SHEET, _MAP))}
-    unwanted = [it for it in (*names, *interim) if _key_in(it) not in kept]
-    for name in parts:
-        newest = begun.get(_key_in(name), (0, 0))
-        if versions[name] < newest or (versions[name] == newest and _key_in(name) not in kept):
+    for name in sorted(store.filled_notes(_MAP), key=versions.__getitem__, reverse=True):
+        if room <= 0:
             unwanted.append(name)
-    store.take(Parcel(notes=[Note(it, (versions[it][0], versions[it][1] + 1), b"") for it in unwanted]))
+        room -= sizes[_key_in(name)]
+    _drop_with_parts(store, unwanted)
+    return room
+
+
+def _parts_of(store: Store, head: str) -> Iterable[str]:
+    return store.filled_notes(f"{_PART}{_key_in(head)}/")
+
+
+def _drop_with_parts(store: Store, heads: list[str]) -> None:
+    """A newer part stays, since another gateway may be about to write its head."""
+    versions = store.holdings().notes
+    _drop(store, [*heads, *[it for head in heads for it in _parts_of(store, head) if versions[it] <= versions[head]]])
+
+
+def _drop(store: Store, names: list[str]) -> None:
+    versions = store.holdings().notes
+    store.take(Parcel(notes=[Note(it, (versions[it][0], versions[it][1] + 1), b"") for it in names]))

@@ -26,10 +26,10 @@ from livesteer.model.coordinates import brief
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
 from livesteer.model.monitors import Monitor
-from livesteer.tracks import finals, snapshot, windows
+from livesteer.tracks import finals, interim, snapshot, windows
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account
-from livesteer.tracks.tiles import Tiles
+from livesteer.tracks.tiles import Tiles, bytes_of
 from livesteer.wire import api
 
 _Asked = TypeVar("_Asked")
@@ -38,6 +38,7 @@ _BANDS_AT_ONCE = 4
 _BAND_S = 3.0  # A node that takes longer over one is missing.
 _OFFER_S, _HELD_S = 30.0, 10.0
 _HELD_SAMPLES_MAX = 2 * windows.SAMPLES_MAX
+_BATCH_MAPS, _BATCH_BYTES = 256, 32 << 20  # of the interim maps that are stored together
 _POLL_S = 0.05
 _TRIES = 3
 _NO_COPY = "the ranks can't answer, and the gateways have no copy of that track; a checkpoint may hold it"
@@ -63,6 +64,7 @@ class Tracks:
         self._held: dict[Sheet, asyncio.TimerHandle] = {}  # The least lately used comes first.
         self._fetching = 0  # samples
         self._storing = asyncio.Lock()
+        self._backlog: list[finals.Offer] = []  # The nodes have offered these interim maps, which are not yet stored.
 
     async def answer(self, caller: Caller, query: api.Query) -> api.Reply:
         asked = arguments_of(query, api.Tracked)
@@ -144,15 +146,44 @@ class Tracks:
             await self._store_interim([it for it in offers if it.step is not None])
 
     async def _store_interim(self, offers: list[finals.Offer]) -> None:
-        """One that lacks a share is given up once a later one is whole, since every rank has then passed its step."""
+        """The oldest steps go first, since ranks that run out of room drop those. Each batch is acked by itself.
+
+        A map that lacks a share is given up once a later one is whole, since every rank has then passed its step.
+        """
         newest = {it.key[:2]: it.key for it in offers if it.is_whole}
         settled = [it for it in offers if it.key <= newest.get(it.key[:2], ())]
-        for offer in settled:
-            if offer.is_whole and not await self._store.has_interim(offer):
-                sheet = await self._offered(offer, snapshot.INTERIM, self._loop.time() + _OFFER_S)
-                await self._store.write_interim(sheet)
-        if settled:
-            await self.offers([it.key for it in settled])
+        self._backlog = sorted(settled, key=lambda it: (it.attempt, it.step))
+        while self._backlog:
+            sheets, keys, size = list[Sheet](), list[finals.Key](), 0
+            for offer in self._backlog[:_BATCH_MAPS]:
+                if offer.is_whole and (sheet := await self._unless_stored(offer)):
+                    sheets.append(sheet)
+                keys.append(offer.key)
+                if (size := size + bytes_of(offer.order.args["shape"])) >= _BATCH_BYTES:
+                    break
+            await self._store.write_interim(sheets)
+            left = {it.key for it in await self.offers(keys)}.difference(keys)
+            self._backlog = [it for it in self._backlog if it.key in left]
+
+    async def _unless_stored(self, offer: finals.Offer) -> Sheet | None:
+        """None if the nodes have let go of that interim map, since another gateway has stored it."""
+        try:
+            return await self._offered(offer, snapshot.INTERIM, self._loop.time() + _OFFER_S)
+        except Unavailable:
+            if await self._store.has_interim(offer):
+                return None
+            raise
+
+    def problem(self) -> str:
+        """It names a backlog of interim maps, well before the ranks run out of room for them."""
+        backlog = self._backlog
+        size = sum([bytes_of(it.order.args["shape"]) // it.size for it in backlog][1:])
+        if len(backlog) < interim.WAITING_MAX // 4 and size < interim.WAITING_BYTES_MAX // 4:
+            return ""
+        return (
+            f"{len(backlog)} kept maps from step {backlog[0].step} on wait on the nodes to be stored, and ranks that "
+            "run out of room drop the oldest; keep fewer maps, or give the gateway a faster disk with more room"
+        )
 
     async def _offered(self, offer: finals.Offer, reader: int, deadline: float) -> Sheet:
         sheet, _ = await self._collect(offer.order, offer.attempt, reader, offer.step, deadline, offer.size)

@@ -216,7 +216,7 @@ class _Taker:
     async def from_gateway(self, peer: Peer) -> list[Holdings]:
         """Gives what it holds, if it could be read."""
         try:
-            await peer.trade(Holdings(), Parcel())
+            await peer.trade(Holdings(), Parcel(), begins_backup=True)
             theirs = peer.holdings
             while wanted := peer.offers(self._ours(peer.holdings), theirs):
                 self._store.take(await peer.trade(wanted, Parcel()))
@@ -244,5 +244,5 @@ class _Taker:
     def _ours(self, theirs: Holdings) -> Holdings:
         ours = self._store.holdings()
         if self._keeps_all and _DROPPED in theirs.notes:
-            ours.notes[_DROPPED] = max(theirs.notes[_DROPPED], ours.notes.get(_DROPPED, (0, 0)))
+            ours.notes = ours.notes | {_DROPPED: max(theirs.notes[_DROPPED], ours.notes.get(_DROPPED, (0, 0)))}
         return ours

@@ -50,10 +50,10 @@ class Peer:
         self._neighbour = Neighbour(cluster, index, _decoder, _SILENCE_S)
         self._lock = asyncio.Lock()
 
-    async def trade(self, wanted: Holdings, given: Parcel) -> Parcel:
+    async def trade(self, wanted: Holdings, given: Parcel, begins_backup: bool = False) -> Parcel:
         async with self._lock:
             try:
-                answer = await self._neighbour.ask(tree.Trade(wanted, given))
+                answer = await self._neighbour.ask(tree.Trade(wanted, given, begins_backup))
             except BaseException as error:
                 self.holdings = Holdings()
                 if isinstance(error, OSError | SteeringError):
@@ -163,8 +163,12 @@ class Copies:
 
     async def put(self, name: str, version: Version, data: bytes) -> None:
         """Keep a note on a majority of the gateways, unless there is one of that name and a greater version."""
-        assert len(data) <= NOTE_BYTES_MAX
-        await self._share(lambda store: store.take(Parcel(notes=[Note(name, version, data)])))
+        await self.put_all([Note(name, version, data)])
+
+    async def put_all(self, notes: list[Note]) -> None:
+        """As `put`, with one write to each disk."""
+        assert all([len(it.data) <= NOTE_BYTES_MAX for it in notes])
+        await self._share(lambda store: store.take(Parcel(notes=notes)))
 
     async def get(self, name: str) -> Note | None:
         return await self.read(lambda store: store.note(name))

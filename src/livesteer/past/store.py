@@ -14,6 +14,7 @@ import ctypes
 import os
 import shutil
 import sqlite3
+import sys
 import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -121,6 +122,8 @@ class Store:
         self._counts = bool(database.execute("SELECT * FROM past_counts").fetchone())
         notes = database.execute("SELECT name, major, minor FROM past_notes")
         self._notes: dict[str, Version] = {name: (major, minor) for name, major, minor in notes}
+        self._shown_notes: dict[str, Version] | None = None  # `holdings` gives this copy until a note changes.
+        self.added_note_bytes = 0  # since the store was opened
         for id, attempt, last_step, size, turns in self._sound("past_segments", "id, attempt, last_step, size, turns"):
             self._list_segment(id, Segment(attempt, _decode_spans(turns), last_step, []), size)
         for _, data in self._sound("past_turns", "attempt, data"):
@@ -155,7 +158,9 @@ class Store:
             ownership.release()
 
     def holdings(self) -> Holdings:
-        return Holdings(dict(self._turns), dict(self._notes), self._counts)
+        """The caller must not change them."""
+        self._shown_notes = self._shown_notes or dict(self._notes)
+        return Holdings(dict(self._turns), self._shown_notes, self._counts)
 
     def begin_to_count(self) -> None:
         if not self._counts:
@@ -179,8 +184,8 @@ class Store:
 
     def filled_notes(self, prefix: str) -> dict[str, int]:
         """The names of those that begin so, and have data, with their sizes."""
-        query = "SELECT name, length(data) FROM past_notes WHERE name GLOB ? AND length(data)"
-        return dict(self._database.execute(query, (f"{prefix}*",)))
+        query = "SELECT name, length(data) FROM past_notes WHERE name >= ? AND name < ? AND length(data)"
+        return dict(self._database.execute(query, (prefix, prefix + chr(sys.maxunicode))))
 
     def check_room(self, parcel: Parcel | None = None) -> None:
         """Raises DiskFull unless it fits. With no parcel, it does so whenever records would not fit."""
@@ -271,7 +276,7 @@ class Store:
                 except sqlite3.DatabaseError:
                     self.is_damaged = True
                     del held[key]  # type: ignore[arg-type]
-        self._turns = {}
+        self._turns, self._shown_notes = {}, None
         for segment, _ in self._segments.values():
             self._hold(segment.attempt, segment.turns)
         for turn in self._recent:
@@ -325,7 +330,8 @@ class Store:
     def _put(self, note: Note) -> None:
         if note.name not in self._notes or note.version > self._notes[note.name]:
             self._write("past_notes", note.name, *note.version, note.data)
-            self._notes[note.name] = note.version
+            self._notes[note.name], self._shown_notes = note.version, None
+            self.added_note_bytes += len(note.data)
 
     def _hold(self, attempt: int, turns: list[spans.Span]) -> None:
         self._turns[attempt] = spans.union([*self._turns.get(attempt, ()), *turns])

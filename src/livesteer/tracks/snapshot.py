@@ -54,10 +54,15 @@ class Account(Struct, array_like=True):
     is_paused: bool = False  # The solver has yet to finish the last step.
     lost: Loss | None = None
     after: float | None = None  # If it has interim maps: the last multiple that was reached before `step`.
+    slack: float = 0.0  # If it has interim maps: how far `time` may fall short of a multiple that it has reached.
+
+    def multiple(self, args: dict[str, Any]) -> float:
+        """The last that it has reached, given its track's arguments."""
+        return multiple_at(args, self.step, None if self.time is None else self.time + self.slack)
 
     def is_due(self, args: dict[str, Any]) -> bool:
         """Whether its last step has an interim map, given its track's arguments."""
-        return self.after is not None and self.after < multiple_at(args, self.step, self.time)
+        return self.after is not None and self.after < self.multiple(args)
 
     def beside(self, other: Account) -> Account:
         if (other.step, other.index) != (self.step, self.index):

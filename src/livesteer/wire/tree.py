@@ -342,6 +342,7 @@ class Trade(Message):
 
     wanted: Holdings
     given: Parcel
+    begins_backup: bool = False  # If True, the gateway first stores what waits on the nodes.
 
 
 class Keep(Message):
@@ -427,6 +428,16 @@ class Finish(Message):
     checkpoints: list[Checkpoint] = []
 
 
+class CatchUp(Message):
+    """From rank 0 of a branch that waits. Answered by Granted, with the newest firing's index, once all is stored."""
+
+    attempt: int
+    step: int  # The ranks wait here, and have published the steps before it.
+    turns: int  # They have taken so many for records and alarms.
+    alarms: list[int]  # These were in force.
+    has_maps: bool  # True if any track keeps interim maps.
+
+
 class Who(Message):
     """From another gateway. Answered by `api.Connected`, with this one's own clients, and more may follow."""
 
@@ -493,6 +504,7 @@ Upward = (
     | Seal
     | Fetch
     | Finish
+    | CatchUp
     | ForwardedWrite
     | Who
     | Unsaved

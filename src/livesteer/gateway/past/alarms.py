@@ -112,6 +112,7 @@ class Alarms:
         self._attempt = 0  # whose past those follow
         self._noted: dict[int, tuple[int, int]] = {}  # by alarm: the attempt and count of its last note
         self._note_at = 0.0
+        self._waiting_at = 0, 0  # the attempt and step at which a branch's ranks last waited for this gateway
         self._is_wanted = asyncio.Event()
         self._lock = asyncio.Lock()
 
@@ -140,6 +141,13 @@ class Alarms:
         await self._test()
         return [self._describe(*it, has_ended) for it in listed]
 
+    async def test_for_branch(self, attempt: int, step: int) -> int:
+        """The ranks wait at that step. Returns the index of the newest firing, or 0."""
+        self._waiting_at = attempt, step
+        await self._test()
+        await self._book.follow_log()
+        return max([indices[-1] for indices in self._book.firings.values()], default=0)
+
     async def test_anew(self) -> None:
         """Steps that were passed as missing may have come after all."""
         async with self._lock:
@@ -149,7 +157,7 @@ class Alarms:
         """What it saw, or nothing. The ranks know of it too, which counts if the log is from an older backup."""
         log, indices = self._log, self._book.firings.get(alarm.index, [])
         skipped = log.skipped
-        void = [it for it in indices if it in log.retested and it in skipped]
+        void = [it for it in indices if (it in log.retested and it in skipped) or it in self._book.given_up]
         for index in [it for it in indices if it not in skipped and it not in void][:1]:
             return self._book.commands[index].args | {"index": index}
         monitors = self._run_position.monitors
@@ -184,6 +192,10 @@ class Alarms:
             return api.Alarm(*asked, False, watch.missed + len(untested), **told)
         if has_ended:  # That came before the firing could be logged.
             return api.Alarm(*asked, True, watch.missed, watch.tested_step, watch.value, **told)
+        if self._log.branching and self._is_as_its_parent(watch):
+            told["problem"] = "the parent had not acted on it by this step, so the branch acts only if it goes on"
+            return api.Alarm(*asked, True, watch.missed, watch.tested_step, watch.value, **told)
+        told["problem"] = f"it passed its limit at step {watch.tested_step}, and its firing has yet to be logged"
         return api.Alarm(*asked, False, watch.missed, **told)
 
     def _to_test(self) -> list[Placed]:
@@ -224,15 +236,24 @@ class Alarms:
         is_ahead = bool(alarm.command.parts) and self._run_state.applied < self._log.reopened and not has_confirmed
         return {place: True for place, is_so in zip(_PLACES, (is_ahead, outlives), strict=True) if is_so}
 
-    def _is_as_its_parent(self) -> bool:
-        """Whether a branch has changed nothing yet, and is still repeating. A new firing would make it differ."""
+    def _is_as_its_parent(self, watch: _Watch) -> bool:
+        """Whether a branch is repeating its parent's steps, unchanged. A new firing would make it differ."""
         run_state, it = self._run_state, self._log.branching
         if not it or self._log.attempt <= it.attempt:
             return bool(it)
-        if it.changed_step is not None and run_state.reached >= it.changed_step:
+        reached = self._reached(watch)
+        if (it.changed_step is not None and reached >= it.changed_step) or (
+            it.parent_step is not None and reached > it.parent_step
+        ):
             return False
-        is_past_end = not run_state.paused and it.has_reached_end(run_state.reached - 1, run_state.time)
+        is_waiting = self._waiting_at >= (self._attempt, reached)
+        is_past_end = not (run_state.paused or is_waiting) and it.has_reached_end(reached - 1, run_state.time)
         return run_state.applied < it.inherited or (it.has_end and not is_past_end)
+
+    def _reached(self, watch: _Watch) -> int:
+        """The ranks have come to this step at least. Their reports can lag behind their alarms' values."""
+        attempt, step = self._waiting_at
+        return max(self._run_state.reached, watch.tested_step or 0, step if attempt == self._attempt else 0)
 
     async def _test(self) -> None:
         async with self._lock:
@@ -307,7 +328,7 @@ class Alarms:
             born = log.birth
             await self._book.follow_log()
             is_closed = log.sealed or self._recorder.broken or log.head - log.saved >= BACKLOG_MAX
-            is_closed = is_closed or self._is_as_its_parent()
+            is_closed = is_closed or self._is_as_its_parent(watch)
             if is_closed or self.firing(alarm) or log.attempt != self._attempt or not self._run_state.is_current:
                 return
             if self._run_state.vitals.held > log.head:  # This may be an old copy of the log.

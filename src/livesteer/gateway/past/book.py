@@ -50,6 +50,7 @@ class Book:
         self.commands: dict[int, Command] = {}
         self.by_name: dict[str, list[Placed]] = {}  # all that have had each name, the oldest first
         self.firings: dict[int, list[int]] = {}  # for an alarm's index, the entries which say that it has fired
+        self.given_up: set[int] = set()  # A branch has come to its end before these inherited entries.
         self._log, self._run_position, self._coverage = log, run_position, coverage
         self._repeated = 0  # The entries up to this one may have been applied only by an earlier attempt.
         self._placed = 0  # how many of `log.with_monitors` have had their outcomes read
@@ -115,6 +116,7 @@ class Book:
             outcomes = await _fetch(log.outcomes, saved)
             if not placed:
                 self.by_name, self._repeated = {}, log.saved * (log.attempt > 1)
+                self.given_up = {index for index, status in log.revised if status == "skipped"}
             self._take_unlogged()
             added = {it: log.action_of(it) for it in log.added if it in self.commands}  # They run out of turn.
             for outcome in filter(None, [*[it for it in outcomes if it.index not in added], *added.values()]):

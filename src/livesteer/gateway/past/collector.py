@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from livesteer.gateway.run_state import RunState
 from livesteer.model import bits
-from livesteer.model.errors import SteeringError
+from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.past import spans
 from livesteer.past.peers import Copies
 from livesteer.tree.children import Children
@@ -122,6 +122,24 @@ class Collector:
             async with asyncio.timeout(timeout_s - self.stalled_s):
                 while self.settled < goal:
                     await self._next_move()
+
+    async def take_until(self, end: int) -> None:
+        """Wait for the turns before this one, which the ranks have taken. Raises Unavailable if some can't be heard.
+
+        Nodes that can all be heard, and yet send none for a while, have lost them. They say so after the next turn.
+        """
+        goal, moved_at = (self._attempt, end), self._clock()
+        while (before := self.settled) < goal:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._next_move(), _PATIENCE_S)
+            if self.settled != before or self._whole:
+                moved_at = self._clock()
+            elif not self._run_state.is_whole:
+                raise Unavailable("not every rank is heard")
+            elif self._clock() > moved_at + _LAST_TURNS_S:
+                return
+            else:
+                self._heard = max(self._heard, end)  # This has them recalled.
 
     async def take_last_turns(self, hear_nodes: Callable[[], Awaitable[object]]) -> None:
         """Before the nodes forget them. It waits for as long as any come, and for nodes that may yet be heard.

@@ -36,7 +36,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _TEND_S = 1.0
-_LOOK_S = 0.25
+_LOOK_S, _SOON_S = 0.25, 0.005
 _DRAIN_S = 1.0  # A read waits this long for steps that are on their way.
 _LOG_S = 0.5  # A read that can do without the log waits this long for it.
 _STALLED_S = 2.0
@@ -114,6 +114,26 @@ class Past:
         if self._tasks:
             with suppress(Unavailable):
                 await self.run_position.note(self.collector.is_heard, True)
+
+    async def catch_up_with(self, ranks: tree.CatchUp) -> int:
+        """Store a branch's rows, and test its alarms, up to where its ranks wait. Returns the newest firing's index."""
+        run_state, book = self._run_state, self.book
+        try:
+            async with asyncio.timeout(_LAST_TURNS_S_MAX):
+                while not (run_state.is_whole and run_state.attempt == ranks.attempt):
+                    await asyncio.sleep(_SOON_S)
+                await self.collector.take_until(ranks.turns)
+                await book.follow_log()
+                while set(ranks.alarms).difference([it.index for named in book.by_name.values() for it in named]):
+                    await asyncio.sleep(_SOON_S)  # The outcome of that alarm's command has yet to be saved.
+                    await book.follow_log()
+        except TimeoutError:
+            raise Unavailable("the nodes have yet to send all the branch's records and outcomes") from None
+        if self.copies.unwritten:
+            await self.copies.here(bool)
+            if self.copies.problem:
+                raise Unavailable(self.copies.problem)
+        return await self._alarms.test_for_branch(ranks.attempt, ranks.step)
 
     def unsaved(self) -> dict[str, str]:
         """As `Status.unsaved`."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import numpy as np
 
+from livesteer.model.beats import slack_of
 from livesteer.model.errors import BadRequest
 from livesteer.model.monitors import Monitor
 from livesteer.model.view import blame
@@ -27,8 +28,12 @@ class Track:
         account, order = self.account, self.order
         if account.time is None and account.step == order.step:
             account.after = multiple_before(order.args, order.step, time)
+        elif account.time is None:
+            account.after = multiple_at(order.args, account.step, time)
         else:
-            account.after = multiple_at(order.args, account.step, time if account.time is None else account.time)
+            account.after = account.multiple(order.args)
+            if time > account.time:
+                account.slack = slack_of(time, account.time)
 
     def miss(self, why: str) -> None:
         """Of a step that no rank folds."""
