@@ -86,7 +86,7 @@ def branch(world, skip=(), **wished):
         check(past, wish)
         world.disk.records[:], world.disk.snapshot = cut(world.disk.records, run_id, last), None
         world.disk.records.append(
-            branch_record(WholeLog(run_id, world.disk.records), wish, f"what-if{len(world.jobs)}")
+            branch_record(WholeLog(run_id, world.disk.records), wish, f"what-if{len(world.jobs)}", past)
         )
 
     _start_afresh(world, begin)

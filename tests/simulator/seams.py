@@ -40,6 +40,7 @@ from livesteer.rank.boundary import lane
 from livesteer.rank.boundary.ballot import Ballot
 from livesteer.tree.uplink import Uplink
 from livesteer.views import batch
+from livesteer.wire import tree
 from tests.simulator import ranks
 from tests.support import descriptors
 
@@ -150,9 +151,14 @@ class _Logs(logging.Handler):
 
 @contextlib.contextmanager
 def installed(world: World) -> Iterator[None]:
-    def exchange(*args: Any) -> Any:
-        world.note_waiting()
-        return ranks.exchange(world.scheduler.running, *args)
+    def exchange(address: str, messages: list[Any], *args: Any) -> Any:
+        if not (isinstance(messages[-1], tree.CatchUp) and is_in_a_branch_with_an_end()):
+            world.note_waiting()
+        return ranks.exchange(world.scheduler.running, address, messages, *args)
+
+    def is_in_a_branch_with_an_end() -> bool:
+        (rank,) = [it for job in world.jobs for it in job.ranks if it.process is world.scheduler.running]
+        return bool(rank.steering._commands._branching.has_end)
 
     clocks, logger = _clocks(world), logging.getLogger("livesteer")
     here = [0]  # the core

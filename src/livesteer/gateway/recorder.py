@@ -51,6 +51,7 @@ class Recorder:
         self._deferred = (0, 0.0)  # an applied index, and until when it is left to another gateway
         self._next = (0, -1)  # the first entry that has no outcome, and the step that it was logged after
         self._repeated = (0, -1)  # an attempt, and the last step that the entries from before it wait for
+        self._repeated_index = 0  # the last of those entries
         self._awaiting = self._told = 0
         self._task = keep_running("saving outcomes", self._work)
 
@@ -76,14 +77,20 @@ class Recorder:
         """The step that this attempt must reach before a new command can have its turn."""
         log = self._log
         if self._repeated[0] != (attempt := log.attempt):
-            skipped, steps = set(log.skipped), [-1]
+            skipped, steps, head = set(log.skipped), [-1], log.head
             if last := next((it for it in range(log.saved, 0, -1) if it not in skipped), 0):
                 steps.append((await log.outcomes(last - 1, 1))[0].step or 0)
             if last := next((it for it in range(log.head, log.saved, -1) if it not in skipped), 0):
                 (entry,) = await log.entries(last - 1, 1)
                 steps += [codec.decode_command(entry.body).after_step or 0, held_until(log.holds, last)]
-            self._repeated = attempt, max(steps)
-        return max(self._repeated[1], log.acted_step)
+            self._repeated, self._repeated_index = (attempt, max(steps)), head
+        return self._repeats_until
+
+    @property
+    def _repeats_until(self) -> int:
+        """At its end a branch passes all the entries that it has inherited, whatever steps they had."""
+        is_through = self.run_state.attempt == self._repeated[0] and self.run_state.applied >= self._repeated_index
+        return max(-1 if is_through else self._repeated[1], self._log.acted_step)
 
     def refuse_if_late(self, command: Command) -> None:
         """In a branch, a new command follows all those of its parent, and nobody means it to wait long for that."""
@@ -92,7 +99,7 @@ class Recorder:
             return
         if self._repeated[0] != log.attempt:
             raise Unavailable("this gateway has yet to read how far the branch repeats its parent's commands")
-        until = max(self._repeated[1], log.acted_step)
+        until = self._repeats_until
         is_for_later = not command.key and command.name == SCHEDULE and command.args.get("at_step", -math.inf) > until
         if until > step + LATE_STEPS and not is_for_later:
             raise Resumed(

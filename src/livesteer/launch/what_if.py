@@ -30,7 +30,7 @@ _LOOK_S, _END_S = 0.1, 10.0
 _SEARCHED_MAX = 1000  # of the newest commands
 _BEYOND = (
     "the branch has been told to go on, so it can't stand at its end. Make the branch again, or read what it has kept "
-    "with livesteer.open, or go on with `livesteer run`"
+    "with livesteer.open, or go on with `livesteer run --resume`"
 )
 
 
@@ -171,7 +171,7 @@ def _refuse_if_advanced(cluster: LocalCluster, end: Branching) -> None:
     with suppress(SteeringError), cluster.connect() as run:
         newest = [it for it in run.history(limit=_SEARCHED_MAX) if not it.command.key]
     for it in [it.outcome for it in newest if it.command.name in (ADVANCE, PROCEED) and it.outcome]:
-        if it.status == "applied" and end.has_reached_end(it.step or 0, it.time):
+        if it.status == "applied" and end.may_have_reached_end(it.step or 0, it.time):
             raise LaunchError(_BEYOND)
 
 
@@ -185,10 +185,10 @@ def _has_arrived(
         if not is_running and cluster.has_attached():
             wait_until_saved(cluster.connect)
         show(status := run.status())
-        if status.step is not None and end.has_reached_end(status.step, status.time):
-            if status.state == "ended":
-                return True  # That was the solver's own last step, which is served as any run's is.
-            reached |= {status.step} if status.state == "running" else set()
+        if status.step is not None and status.state == "ended" and end.may_have_reached_end(status.step, status.time):
+            return True  # That was the solver's own last step, which is served as any run's is.
+        if status.step is not None and status.state == "running" and end.has_reached_end(status.step, status.time):
+            reached.add(status.step)
         if status.state == ("paused" if end.has_end else "running") and status.applied >= status.logged:
             run.alarms()  # This has them tested up to here, which may log a firing.
             newest = run.history(limit=1)[:1]

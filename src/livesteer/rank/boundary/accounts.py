@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from operator import sub
 
 from msgspec.structs import replace
@@ -39,6 +39,7 @@ class Accounts:
         self.controller = Controller(budget)
         self.rhythm = Rhythm()
         self.laps = Laps()
+        self.has_budget: Callable[[], bool] = lambda: True  # While it is false, nothing that is spent is owed.
         self.pace = Pace(budget)
         self.due_s = 0.0  # how long the sensor's period is to be
         self.ballot_steps = 1  # Ballots are so many steps apart.
@@ -100,6 +101,8 @@ class Accounts:
         controller, rhythm = self.controller, self.rhythm
         reading = self.sensor.count_period(votes[4:], in_step, rhythm.skipped_steps > 0)
         reading = reading._replace(admitted_s=-votes[1], actions_s=min(-votes[3], reading.spent.commands))
+        if not self.has_budget():
+            reading = reading._replace(spent=Spent(), drift_lost=0.0, admitted_s=0.0, actions_s=0.0, intake_s=0.0)
         if starting := controller.allowance.period < STARTING_PERIODS:
             commanded = Spent(commands=reading.spent.commands, meetings=reading.spent.meetings)
             reading = reading._replace(spent=commanded, drift_lost=0.0)

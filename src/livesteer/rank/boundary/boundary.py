@@ -50,6 +50,7 @@ from livesteer.rank.collectives.proposal import Proposal
 from livesteer.rank.commands.commands import NOTHING, Commands
 from livesteer.rank.commands.tentative import COMMANDS_MAX, STOPPED
 from livesteer.rank.log.opening import AttemptStart
+from livesteer.rank.monitors.catching_up import GIVING_UP, CatchingUp
 from livesteer.rank.monitors.early_checkpoints import Publishing
 from livesteer.rank.monitors.monitors import Duties
 from livesteer.rank.objects.catalogue import Objects
@@ -74,7 +75,7 @@ class Boundary:
         *("_agreed", "_attempt", "_bindings", "_comm", "_commanding", "_commands", "_duties", "_effects", "_first_s"),
         *("_effects_s", "_is_full", "_ledger", "_may_fall_due", "_objects", "_proposed_words", "_publisher"),
         *("_reduces", "_rhythm", "_sensor", "_settled", "_situation", "_skips", "_untimed", "_voted", "_voter"),
-        *("_rests", "_rests_until_s"),
+        *("_catching_up", "_rests", "_rests_until_s"),
         *("accounts", "before_paused_frame", "is_terminated", "looking", "presenter"),
     )
 
@@ -106,7 +107,9 @@ class Boundary:
         self._voter = voter = Voter(commands, comm, writer, accounts, objects, gateways, publisher.report)
         pace = accounts.controller.orders if opening.attempt else MonitorsPace()  # A replay has no budget.
         self._duties = Duties(commands.orders, objects, comm, commands.resumed, shelf, pace, accounts.laps)
-        self._duties.has_budget = commands.pauses.has_budget
+        self._duties.has_budget = accounts.has_budget = commands.pauses.has_budget
+        ask = commands.source.catch_up if comm.rank == 0 else None
+        self._catching_up = CatchingUp(opening.attempt, commands.orders, self._duties, ask)
         commands.resumed.duties.clear()
         self._situation = Situation(Due(self._ledger.applied), may_copy=gateways > 0)
         self.presenter = Presenter(
@@ -585,14 +588,36 @@ class Boundary:
         """The part of a full boundary that is in `apply`."""
         waits = self.presenter.is_deferring
         effects = NOTHING
+        was_heading = not self._commands.pauses.has_budget()
         if self._commanding:
             effects = self._apply_commands(self._ledger.applied if waits else self._situation.due.last)
+        may_wait = was_heading and not (waits or self._commands.is_ending)
+        if may_wait and self._catching_up.is_due(has_arrived=self._commands.pauses.has_budget()):
+            effects |= self._wait_for_gateway(step)
         if self._commands.pauses.paused and not waits:
             effects = self._stand(step, nan if time is None else time)
         if not self._situation.is_chosen:  # The solver now acts on the effects, and may change its objects.
             self.presenter.is_updated = False
             self._effects.begin(bool(effects), sampled=self._settled)
         return effects
+
+    def _wait_for_gateway(self, step: int) -> frozenset[str]:
+        """In a branch (monitors/catching_up.py). Returns the effects of the firings that this brings. Collective."""
+        voter, pauses, catching_up = self._voter, self._commands.pauses, self._catching_up
+        if voter.under_way:
+            voter.finish()
+            self._decide()
+        catching_up.begin(int(step))
+        self.presenter.wake_agent()
+        with self._unaccounted():
+            while True:
+                frontier = inf if self._ledger.full else voter.ballot.frontier  # No firing can come in then.
+                vote = GIVING_UP if pauses.is_terminated() else catching_up.vote(frontier)
+                if catching_up.count(voter.vote_paused(vote, step, pauses.reduce)):
+                    break
+                pauses.nap()
+        self._may_fall_due = True
+        return self._apply_commands(voter.ballot.frontier) if voter.ballot.frontier > self._ledger.applied else NOTHING
 
     def _stand(self, step: int, time: float) -> frozenset[str]:
         """Until the pause ends. Returns the effects of all of this step's commands. Collective."""

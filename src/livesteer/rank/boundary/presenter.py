@@ -169,6 +169,10 @@ class Presenter:
         if self.node:
             self.node.close()
 
+    def wake_agent(self) -> None:
+        if self._writer:
+            self._writer.folder.ring()
+
     def end_pause(self) -> None:
         self.words[PAUSED] = 0
         self.answering = False

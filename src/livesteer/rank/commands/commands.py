@@ -172,8 +172,9 @@ class Commands:
             self.orders.begin_attempt(self._attempt, max(resumed.attempt, 1), resumed.step)
         self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
         self._branching = script.branching or Branching()
-        if self._branching.has_end and not self._branching.has_reached_end(resumed.step, resumed.time):
-            self.pauses.head_for(self._branching)
+        if self._branching.has_end and not self._branching.has_reached_end(resumed.step, resumed.time, resumed.slack):
+            self.pauses.head_for(self._branching, Moment(resumed.step, resumed.time))
+        self.source = source
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self._timings = Timings(self._comm, self.targets)
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
@@ -520,6 +521,7 @@ class Commands:
                 duties=duties(),
                 names=list(self._names),
                 lineage=self._lineage,
+                slack=self.resumed.slack if self.step == self.resumed.step else self.timeline.now.slack,
             )
         )
 
@@ -869,6 +871,10 @@ class Commands:
         self._outcomes.start_timing()
         while self._repeats.steps and self.ledger.applied < self._branching.inherited:
             self._apply_entry()
+        for index in self._out_of_turn.drop_firings(self._branching.inherited):
+            self._repeats.note_run(index)
+            if index <= self.ledger.applied:  # Any other has had no turn yet, and acts then.
+                self._outcomes.note_action(index, Result("skipped", True))
         self._outcomes.compare_with_log()
         self.pauses.paused &= not self._repeats.steps
 

@@ -25,7 +25,8 @@ class OutOfTurn:
         self.waiting: dict[int, tuple[int, Command]] = {}  # by index, each with the first step at which it may run
         for index in script.out_of_turn.keys() - script.skipped:
             if (it := script.out_of_turn[index]).at_step is None and index > ledger.applied:
-                self.waiting[index] = script.actions[index].step or 0, it
+                if script.actions[index].status != "skipped":  # A branch has given it up at its end.
+                    self.waiting[index] = script.actions[index].step or 0, it
             elif it.at_step is not None and (it.at_step > step or step < 0):
                 self.waiting[index] = it.at_step, it
 
@@ -40,6 +41,13 @@ class OutOfTurn:
                 if not group.key and group.name == GROUP and group.args.get("ahead"):
                     self.waiting[entry.index] = (group.after_step or 0) + 1, group
         self._searched = last
+
+    def drop_firings(self, last: int) -> list[int]:
+        """Those up to this entry that have yet to run."""
+        dropped = [index for index, (_, it) in self.waiting.items() if index <= last and it.at_step is None]
+        for index in dropped:
+            del self.waiting[index]
+        return dropped
 
     def due(self, step: int) -> list[int]:
         """They run only in a step's first batch, so that a repeat puts them among the same entries."""

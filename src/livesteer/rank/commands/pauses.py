@@ -15,6 +15,7 @@ from livesteer import _native
 from livesteer.budget import clock
 from livesteer.model.entries import ADVANCE, PAUSE, Branching, Command
 from livesteer.rank.collectives.comm import Communicator, anywhere
+from livesteer.rank.commands.schedules import Moment
 from livesteer.rank.commands.timeline import Timeline
 
 _NAP_S = 0.01  # between two ballots
@@ -31,6 +32,8 @@ class Pauses:
         self._attempt = attempt
         self._at_most_s = 0.0
         self._until: float | None = None  # by this rank's clock, from its first vote at this stop
+        self._last_timed = Moment(-1, None)  # While a branch heads for its end, this has the newest time.
+        self._has_had_sigterm = False  # True if no pause has ended for that yet.
 
     @property
     def pending(self) -> bool:
@@ -40,8 +43,13 @@ class Pauses:
     def has_budget(self) -> bool:
         return self.heading_for is None
 
-    def head_for(self, end: Branching) -> None:
-        self.heading_for, self._allowed = end, True
+    def head_for(self, end: Branching, start: Moment) -> None:
+        self.heading_for, self._allowed, self._last_timed = end, True, start
+
+    def is_terminated(self) -> bool:
+        """Whether this rank has had SIGTERM. It then stands at no end that it is heading for."""
+        self._has_had_sigterm |= _native.take_sigterm()
+        return self._has_had_sigterm
 
     def objection(self, command: Command, is_ending: bool) -> str:
         if not self._allowed:
@@ -70,9 +78,10 @@ class Pauses:
             self.next_stop = math.inf
         if not (end := self.heading_for):
             return False
-        has_arrived = end.has_reached_end(
-            timeline.step, timeline.time_before if timeline.time is None else timeline.time
-        )
+        time = timeline.time_before if timeline.time is None else timeline.time
+        if time != self._last_timed.time:
+            self._last_timed = Moment.after(self._last_timed, timeline.step, time)
+        has_arrived = end.has_reached_end(timeline.step, time, self._last_timed.slack)
         if has_arrived := has_arrived if end.until_time is None else anywhere(self._comm, has_arrived):
             self.paused, self.heading_for, self._at_most_s, self._until = not is_ending, None, math.inf, None
         return has_arrived
@@ -81,7 +90,8 @@ class Pauses:
         """0 to go on."""
         if self._until is None:
             self._until = clock.now_s() + self._at_most_s
-        return float(not _native.take_sigterm() and clock.now_s() < self._until)
+        is_terminated, self._has_had_sigterm = self.is_terminated(), False
+        return float(not is_terminated and clock.now_s() < self._until)
 
     def nap(self) -> None:
         sleep(_NAP_S)

@@ -11,15 +11,10 @@ import numpy as np
 
 from livesteer.budget.controller import RECENT_S, TARGET
 from livesteer.compat.rules import rules_of
+from livesteer.model.beats import slack_of
 from livesteer.model.entries import SCHEDULED_BYTES_MAX, SCHEDULES_MAX, Command
 
-_ROUNDING, _SINGLE_ROUNDING, _OF_A_STEP = 1e-9, 2**-21, 1e-3
 _AHEAD_STEPS = 40  # long steps hold few actions, whose costs vary widely
-
-
-def _is_rounded_to_single(time: float) -> bool:
-    """Whether it has a float32's 24 bits and the long decimal that rounding to them leaves, as 0.699999988... has."""
-    return (math.frexp(time)[0] * 2**24).is_integer() and bool(time % 1) and float(f"{time:.10g}") != time
 
 
 class Moment(NamedTuple):
@@ -32,11 +27,9 @@ class Moment(NamedTuple):
 
     @classmethod
     def after(cls, before: Moment, step: int, time: float | None, late: bool = False) -> Moment:
-        """A clock that adds up its steps rounds, so that ten steps of 0.1 come to less than 1."""
         if time is None or before.time is None:
             return cls(step, time, late=late)
-        rounding = _SINGLE_ROUNDING if _is_rounded_to_single(time) else _ROUNDING
-        return cls(step, time, max(min(rounding * abs(time), _OF_A_STEP * (time - before.time)), 0.0), late)
+        return cls(step, time, slack_of(time, before.time), late)
 
     def reaches(self, schedule: Command) -> bool:
         if "at_step" in schedule.args:

@@ -1,4 +1,4 @@
-"""Rank 0's dealings with the log, before the first step and after the last. Each waits for a bounded time.
+"""Rank 0's dealings with the log, before the first step, after the last, and in a branch. Each is bounded.
 
 A gateway sends beats while it works on a request. So one that is merely busy is waited for, and a dead or frozen one
 is passed over. Closing has one allowance for all of its requests, whether there are beats or not, since a batch system
@@ -104,6 +104,10 @@ class LogClient:
         """In mid-run, from a thread that has this client to itself."""
         self._patience_s = RESUME_S
         self._call(tree.Finish(attempt, outcomes, checkpoints))
+
+    def catch_up(self, request: tree.CatchUp) -> int:
+        """One try of one gateway. Raises Unavailable or OSError if another may succeed."""
+        return int(self._try(request, 2.0).number)
 
     def _ask_to_begin(self, request: tree.Begin) -> Any:
         """A gateway that hears the last attempt knows best whether it still runs."""

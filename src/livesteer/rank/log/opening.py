@@ -48,6 +48,7 @@ from livesteer.wire import codec
 if TYPE_CHECKING:
     from livesteer.rank.log.log_client import LogClient
     from livesteer.rank.log.run_folder import RunFolder
+    from livesteer.wire import tree
 
 _INDICES_MAX = 1 << 20
 _CHANGING_THE_PAST = (
@@ -161,7 +162,7 @@ class LogSource:
         cluster = load_cluster(self._folder)
         if cluster.branch and progress and os.environ.get("LIVESTEER_MUST_STAND"):  # `WhatIf.start` sets it.
             end = cluster.branch.end
-            if end.has_reached_end(progress.step, progress.time):
+            if end.has_reached_end(progress.step, progress.time, progress.slack):
                 raise UsageError(
                     f"the solver's checkpoint is of step {progress.step}, so the branch can't stand at its end. Make "
                     "the branch again, or read what it has kept with livesteer.open, or go on with "
@@ -209,6 +210,11 @@ class LogSource:
                 "the checkpoint may not be listed" if checkpoints else "the steps of the last commands may not be saved"
             )
             logger.warning("%s: %s", lost, error)
+
+    def catch_up(self, request: tree.CatchUp) -> int:
+        """On rank 0 of a steered run."""
+        assert self._client
+        return self._client.catch_up(request)
 
     def read_blob(self, blob: Blob) -> bytes:
         if not self._spool:

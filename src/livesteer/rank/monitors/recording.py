@@ -106,6 +106,11 @@ class Recording(Duty):
         self._turn = 0
         self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
 
+    @property
+    def turns(self) -> int:
+        """How many this attempt has taken."""
+        return self._turn
+
     def restore(self, saved: bytes) -> None:
         """Call it before the first `follow`."""
         self._beats = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}

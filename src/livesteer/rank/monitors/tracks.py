@@ -206,6 +206,11 @@ class Tracks(Duty):
     def grids_bytes(self) -> int:
         return sum([bytes_of(it.order.args["shape"]) for it in self._kept.values()])
 
+    @property
+    def maps_bytes(self) -> int:
+        """The most that one step's interim maps can take, on all ranks alike."""
+        return sum([bytes_of(it.order.args["shape"]) for it in self._keeping])
+
     def _if_lost(self, track: Track) -> Account:
         account, first = track.account, track.order.step
         missed = min(self.orders.published - track.order.born, account.step - first + 1)
