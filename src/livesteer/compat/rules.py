@@ -33,6 +33,10 @@ class Rules:
         self.series_by_own_clocks = self.series_name_reactions = number >= 6
         # An action has no price only if the cost of one of its handlers is unknown.
         self.prices_actions = number >= 6
+        # A command sees the layouts, the fields and the requests as the commands before it have left them.
+        self.sees_earlier_changes = number >= 7
+        # A failed command's outcome leaves out what the solver's hooks and its proposal have edited.
+        self.omits_hooks_edits = number >= 7
         # A setter gets the old values after a failure even if it seems to have taken none, and a failed series ends.
         self.resends_old_values = self.ends_failed_series = number >= 7
         # A BMI model is sent only the cells that have changed, and its refusal of a series' value fails no command.

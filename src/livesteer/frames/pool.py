@@ -127,7 +127,9 @@ class Pool(Lender):
 
     def find(self, array: np.ndarray) -> Buffer | None:
         """The buffer behind a lent array, or behind a view of one."""
-        return self.lent.get(id(array)) or self.lent.get(id(array.base))
+        while not (buffer := self.lent.get(id(array))) and isinstance(array.base, np.ndarray):
+            array = array.base  # NumPy doesn't shorten the chain of a subclass's views.
+        return buffer
 
     def is_in_place(self, array: Any) -> bool:
         """Whether the solver has asked for this array, or a listed one, as one that it may write to at any step."""

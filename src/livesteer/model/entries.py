@@ -289,6 +289,7 @@ class Progress(Struct, frozen=True):
     names: list[int] = []  # of the newest entries, by `name_of`, for a log that is restored from before them
     lineage: Lineage | None = None  # formats 1 to 4 have none
     slack: float = 0.0  # of `time`, by `slack_of`
+    calls: dict[str, dict[str, list[dict[str, Any]]]] = {}  # in the queues of requests, by object's key and by name
 
     def known_outcomes(self) -> list[Outcome]:
         """`outcomes`, from a checkpoint of any format."""

@@ -82,6 +82,7 @@ class Steering:
         self._incarnations = self._commands.incarnations
         # These are the values of parameters objects that have not been declared again yet.
         self._saved_values = dict(progress.values)
+        self._saved_calls = dict(progress.calls)  # The same for the calls in the queues of requests.
         self._resuming = opening.progress is not None
         self._declared: set[str] = set()  # The names that this rank has declared before the first step.
         self._time = 0.0
@@ -223,6 +224,7 @@ class Steering:
         self._saved_values = {key: it for key, it in self._saved_values.items() if name_in(key) != name}
         key = f"{name}#{self._incarnations.get(name, 0)}"
         self._commands.values_elsewhere.pop(key, None)
+        self._saved_calls.pop(key, None)
         if not self._commands.applying:  # A command is repeated, and its deletion with it.
             self._commands.deletions.note_deletion(self.step, key)
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
@@ -230,6 +232,7 @@ class Steering:
             if gone := self._objects.remove(name):
                 del self._commands.targets[gone.key]
                 self._publisher.forget(gone.key)
+                self._publisher.bindings.staging.remove(gone)
 
     def react(
         self,
@@ -278,9 +281,10 @@ class Steering:
     def on_access(self, update: Callable[[], object]) -> Callable[[], object]:
         """Have `update` set the layouts and rows, at a boundary that is about to use the objects, and at no other.
 
+        It is called again if a command then changes anything, so it must not overwrite a writable field.
         It must not communicate. Its time counts against the budget.
         """
-        self._boundary.presenter.on_access = update
+        self._publisher.bindings.on_access = update
         return update
 
     def end_step(
@@ -305,7 +309,7 @@ class Steering:
             raise UsageError("steering.looking can't tell what end_step will use; set the layouts in on_access")
         commands = self._commands
         self._reach(step, time if type(time) is float else model_time(time), "end_step")
-        proposal = Proposal(propose, self._publisher.bindings.run_solver) if propose else None
+        proposal = Proposal(propose, self._publisher.bindings.run_hook) if propose else None
         commands.verdicts.proposal = proposal
         commands.holds_errors = True
         try:
@@ -352,7 +356,10 @@ class Steering:
         began = clock.now_s()
         self._reach(step, time if time is None or type(time) is float else model_time(time), "apply", last)
         self._sensor.add_quick(began)
-        return self._apply(last)
+        try:
+            return self._apply(last)
+        finally:
+            self._publisher.bindings.note_solvers_turn()
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now, to queries, tracks, records and alarms. Call it once after each `apply`."""
@@ -381,10 +388,13 @@ class Steering:
             values[key] = values.get(key, {}) | commanded
         units = {key: it for key, it in self._commands.resumed.units.items() if key in self._saved_values}
         units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
+        calls = self._saved_calls | {
+            key: left for key, it in self._commands.targets.items() if (left := it.waiting_calls())
+        }
         self._commands.is_called_together = together
         if self._commands.saves_together:
             self._boundary.meet_to_save(self.step)
-        return self._commands.checkpoint(values, units, self._boundary.save_duties)
+        return self._commands.checkpoint(values, units, self._boundary.save_duties, calls)
 
     def saved(self, path: str | os.PathLike[str]) -> None:
         """Say that the file or folder which holds the last `checkpoint` is whole, so that a branch can start from it.
@@ -415,7 +425,7 @@ class Steering:
         if os.getpid() != self._pid and self._is_in_a_fork():
             raise UsageError(f"{call} was called in a child of the process that attached; attach after the fork")
         self._commands.reach(step, time)
-        self._boundary.presenter.is_updated = False
+        self._publisher.bindings.note_solvers_turn()
         self._time = math.nan if time is None else time
         self.step = step
 
@@ -445,6 +455,7 @@ class Steering:
         if self._closed or self._is_in_a_fork():
             return
         self._commands.move(CLOSE)
+        self._publisher.bindings.note_solvers_turn()
         changes = self._commands.changes
         self._boundary.close(self.step, self._time)
         self._closing_ran = self._commands.changes != changes
@@ -524,6 +535,7 @@ class Steering:
             self._declared.add(spec.name)
         spec = replace(spec, incarnation=self._incarnations.get(spec.name, 0))
         made = self._commands.targets[spec.key] = kind(spec, self._comm.rank, self._publisher)
+        made.resumed_calls = dict(self._saved_calls.pop(spec.key, {}))
         self._objects.add(made)
         self._publisher.redeclare()
         return made

@@ -8,7 +8,7 @@ from threading import Barrier
 import numpy as np
 import pytest
 
-from livesteer import UsageError
+from livesteer import Field, UsageError
 from livesteer.model.entries import FORMAT, Command, Script
 from livesteer.rank.checking.findings import Contract
 from livesteer.rank.checking.steering import CheckedSteering
@@ -69,25 +69,44 @@ def test_a_proposal_that_changes_when_it_is_repeated(caplog):
     assert run(solver) == "" and '"steady proposals" may be broken' in caplog.text
 
 
+@pytest.mark.parametrize("mends", [False, True])
+def test_a_proposal_that_mends_the_state_because_of_a_write(mends):
+    def solver(steering, rank):
+        mesh, (h, u, speed) = water(steering, rank, h=Field(writable=True), u="", speed=""), np.ones((3, 2, 4, 4))
+        mesh["h"], mesh["u"], mesh["speed"] = lambda: h, lambda: u, lambda: speed
+
+        def propose():
+            if mends:
+                u[h == 0] = 0
+            return float(np.multiply(u, h, out=speed).max())
+
+        return lambda step, last: steering.end_step(step, step, propose, last=last)
+
+    expect(run(solver, builtin("set", value=0.0, region=[0, 0, 1, 1])), Contract.STEADY_PROPOSALS if mends else None)
+
+
+@pytest.mark.parametrize("holders", [(0, 1), (1,)])
 @pytest.mark.parametrize("takes", [True, False])
-def test_a_request_that_is_left_in_its_queue_at_a_checkpoint(takes, caplog):
+def test_a_request_that_is_left_in_its_queue_at_a_checkpoint(takes, holders, caplog):
     def note(target, number: int):
         pass
 
     def solver(steering, rank):
-        queue = steering.parameters("job").request(note)
+        queue = water(steering, rank).request(note) if rank in holders else []
+        if rank in holders:
+            steering._objects.own["water"]["h"] = lambda h=np.zeros((2, 4, 4)): h
 
         def end(step, last):
             steering.end_step(step, step, float, last=last)
-            assert step != 2 or list(queue) == [{"number": 5}]
+            assert step != 2 or rank not in holders or list(queue) == [{"number": 5}]
             if takes:
                 queue.clear()
             steering.checkpoint(together=True)
 
         return end
 
-    assert run(solver, Command("job#0", "note", {"number": 5}, checked=True, queued=True, format=FORMAT)) == ""
-    assert ('"requests taken" may be broken' in caplog.text) != takes
+    assert run(solver, Command("water#0", "note", {"number": 5}, checked=True, queued=True, format=FORMAT)) == ""
+    assert ('"requests taken" may be broken' in caplog.text) == (not takes and 0 not in holders)
 
 
 @pytest.mark.parametrize("is_copy", [False, True])

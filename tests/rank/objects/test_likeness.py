@@ -11,6 +11,7 @@ import pytest
 from livesteer.model import params
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import ObjectSpec, Param
+from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.objects.likeness import Likeness
 from livesteer.rank.objects.parameters import Parameters
 from livesteer.views.parameters import Values
@@ -21,7 +22,7 @@ DECLARED = {"power": params.typed(Param(5.0)), "weights": params.typed(Param(np.
 
 
 def parameters(name="burner", **values):
-    made = Parameters(ObjectSpec(name, "parameters", params=DECLARED), 0, Mock())
+    made = Parameters(ObjectSpec(name, "parameters", params=DECLARED), 0, Mock(bindings=Bindings()))
     made.digest()
     for key, value in values.items():
         made[key] = value

@@ -3,11 +3,15 @@
 The solver states this, and nothing is inferred from its variables. A field that changes is a function, which is asked
 when a query, a frame or a command needs that field. Its answer is kept only while the library has control, so none can
 go stale, and no array that the solver has dropped is kept alive.
+
+`Bindings.forget` is the one place where what the solver has shown is forgotten: those answers, and that `on_access` has
+run. It is called whenever the solver has had control, and whenever a command has changed anything.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable, Sequence
+from enum import IntEnum
 from functools import partial
 from operator import is_
 from time import monotonic
@@ -19,8 +23,17 @@ import numpy as np
 
 from livesteer._native import digest
 from livesteer.compat.rules import CURRENT
+from livesteer.rank.bindings.staging import Staging, copy_of
 
 Finish = Callable[[], None]
+
+
+class Stale(IntEnum):
+    """What may have changed since `on_access` last ran. A built-in write needs only the tables to be up to date."""
+
+    NOTHING = 0
+    VALUES = 1
+    TABLES = 2
 
 
 class Unusable(Exception):
@@ -96,12 +109,14 @@ class Asked(Binding):
 class Function(Asked):
     """A Python function that returns the present array."""
 
+    fills_shared_buffer = False  # See staging.py.
+
     def __init__(self, function: Callable[[], Any]) -> None:
         self.function = function
 
     def read(self) -> Any:
         try:
-            return self.function()
+            return copy_of(self.function()) if self.fills_shared_buffer else self.function()
         except Exception as error:
             raise Unusable(f"is bound to a function that failed: {error!r}") from error
 
@@ -140,11 +155,16 @@ class Keeper(Protocol):
 
 
 class Bindings:
-    """What the bindings of one rank's objects share. Inside `with bindings:`, each is asked only once."""
+    """What the bindings of one rank's objects share. Inside `with bindings:`, each is asked once for each change."""
 
     def __init__(self) -> None:
         self.answers: dict[Binding, Any] = {}
         self.writable: set[Binding] = set()  # Those whose answers have passed `check_writable`.
+        self.on_access: Callable[[], object] | None = None
+        self.stale = Stale.TABLES
+        self.staging = Staging()
+        self.is_updating = False  # True while `on_access` runs.
+        self.unheard: set[str] = set()  # Each "object.name" that a command has set, and the solver has yet to act on.
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
         self.unfinished = False  # True for a frame that is kept before `publish`, so new lent arrays may yet change.
@@ -170,18 +190,52 @@ class Bindings:
     def __exit__(self, *_: object) -> None:
         self.holding -= 1
         if not self.holding and (self.answers or self.writable):
+            self.forget()
+
+    def forget(self, stale: Stale = Stale.NOTHING) -> None:
+        if self.answers or self.writable:
             self.answers.clear()
             self.writable.clear()
+        if stale > self.stale:
+            self.stale = stale
 
-    def forget(self) -> None:
-        self.answers.clear()
-        self.writable.clear()
+    def note_change(self, stale: Stale) -> None:
+        """The library has changed cells or a parameter, from which the solver may work out what it shows."""
+        if self.rules.sees_earlier_changes:
+            self.forget(stale)
+
+    def note_solvers_turn(self) -> None:
+        """The solver's own loop has had control, or is about to."""
+        self.forget(Stale.TABLES)
+        if self.unheard:
+            self.unheard.clear()
+
+    def update_objects(self, needed: Stale = Stale.VALUES) -> None:
+        """Call it inside a timed call, before any object is used. It does nothing unless so much is stale."""
+        if self.stale < needed:
+            return
+        self.is_updating = True
+        try:
+            if self.on_access:
+                self.run_hook(self.on_access)
+            if self.staging.has_work:
+                self.run_hook(self.staging.test)
+        finally:
+            self.is_updating, self.stale = False, Stale.NOTHING
+
+    def run_hook(self, hook: Callable[[], Any]) -> Any:
+        """For `on_access` and the proposal. What they edit is no command's doing."""
+        edited = self.edited.copy()
+        try:
+            return self.run_solver(hook)
+        finally:
+            if self.rules.omits_hooks_edits:
+                self.edited &= edited
 
     def run_solver(self, function: Callable[..., Any], /, *given: Any, **named: Any) -> Any:
         """For a handler, a reaction or a hook, any of which may move the solver to other arrays."""
         holding, self.holding = self.holding, 0
-        if self.answers or self.writable:
-            self.forget()
+        self.forget()
         began_s = monotonic()
         try:
             return function(*given, **named)
@@ -198,6 +252,8 @@ class Bindings:
             return next(filter(None, [self.run_solver(it) for it in self.doubts]), "")
         finally:
             self.doubts = None
+            self.unheard -= self.edited
+            self.forget(Stale.TABLES)
 
     def call(self, function: Callable[..., Any], *arguments: Any) -> Any:
         """For whatever may ask a function of the solver's."""

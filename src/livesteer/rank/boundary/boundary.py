@@ -366,9 +366,9 @@ class Boundary:
 
     def update_objects(self) -> None:
         """Have the solver bring them up to date, outside any timed call."""
-        if self.presenter.on_access:
+        if self._bindings.on_access:
             with self._sensor.aside(UPKEEP):
-                self.presenter.update_objects()
+                self._commands.update_objects()
 
     @contextmanager
     def upkeep(self) -> Iterator[None]:
@@ -402,7 +402,6 @@ class Boundary:
         self._agreed = self._voted = False
 
     def _end_showing(self) -> None:
-        self.presenter.is_updated = False
         if self._voter.persistent_least < inf and self.presenter.plan_persistent():
             self._situation.due.answers = self._may_fall_due = True
             if self._agreed:
@@ -559,7 +558,7 @@ class Boundary:
         votes = []
         if commands:
             presenter.words[ANSWERING] = AT_COMMANDS
-            presenter.update_objects()
+            self._commands.update_objects()
             with self._bindings:
                 votes = self._commands.run_tentatively(commands, is_harmless)
             presenter.words[ANSWERING] = 0
@@ -597,7 +596,6 @@ class Boundary:
         if self._commands.pauses.paused and not waits:
             effects = self._stand(step, nan if time is None else time)
         if not self._situation.is_chosen:  # The solver now acts on the effects, and may change its objects.
-            self.presenter.is_updated = False
             self._effects.begin(bool(effects), sampled=self._settled)
         return effects
 
@@ -681,11 +679,11 @@ class Boundary:
         sensor.begin()
         if self._voter.compare_due:
             self._voter.compare_due = False
-            presenter.update_objects()
+            commands.update_objects()
             self._objects.compare(self._comm, self._attempt > 0)
             sensor.end(UPKEEP)
         if is_due or commands.may_use_objects:
-            presenter.update_objects()
+            commands.update_objects()
         changes = commands.changes
         has_ridden = commands.has_passed_up_to(last)
         commands.solver_agrees = self._reduces

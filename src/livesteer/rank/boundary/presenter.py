@@ -43,8 +43,7 @@ class Presenter:
         *("_accounts", "_announced", "_attempt", "_binding_clock", "_binding_s", "_bindings", "_bound_s", "_comm"),
         *("_commands", "_duties", "_gateways", "_lane", "_ledger", "_objects", "_publisher", "_regular_from"),
         *("_rhythm", "_situation", "_stood_at", "_voter", "_writer", "answering", "changes_shown", "is_deferring"),
-        *("is_lazy", "is_updated", "keeping", "kept_serial", "node", "on_access", "ordinal", "passed_word", "sensor"),
-        "words",
+        *("is_lazy", "keeping", "kept_serial", "node", "ordinal", "passed_word", "sensor", "words"),
     )
 
     def __init__(
@@ -82,8 +81,6 @@ class Presenter:
         self.passed_word: Any = [0]  # This is the board's word PASSED.
 
         # The solver's work to bring its objects up to date.
-        self.on_access: Callable[[], object] | None = None
-        self.is_updated = False  # True if `on_access` has run since the solver last had control.
         self.is_lazy = False  # True if the solver reads `looking`, so that it binds for the sake of whatever is due.
         self._binding_clock: Callable[[], float] | None = None
         self._binding_s = 0.0
@@ -108,12 +105,6 @@ class Presenter:
         self.answering = due.answers and not self.is_deferring
         self._voter.close_batches()
 
-    def update_objects(self) -> None:
-        """Call it inside a timed call, before any object is used."""
-        if self.on_access and not self.is_updated:
-            self.is_updated = True
-            self._bindings.run_solver(self.on_access)
-
     def show(self, step: int, time: float, commanded: bool, settled: bool) -> None:
         """Answer, keep a frame and tell the agent. The time since `Sensor.begin` goes to whatever has caused it."""
         sensor = self.sensor
@@ -127,7 +118,8 @@ class Presenter:
             served = bool(self._duties.busy) and self._serve(step, time)
             if self._voter.parted:
                 self._duties.end(int(step), Publishing.DONE)
-            if (keeping and self.on_access) or ((answering or keeping) and self._objects.audited):
+            is_prepared = self._bindings.on_access or self._bindings.staging.has_work
+            if (keeping and is_prepared) or ((answering or keeping) and self._objects.audited):
                 self._prepare_objects()
             if answering:
                 self._answer(step, time)
@@ -227,7 +219,7 @@ class Presenter:
         self.words[PAUSED] = int(step) + 1
         self.words[ANSWERING] = 0
         self.keeping = _LASTING if changed else _NONE
-        self.update_objects()
+        self._bindings.update_objects()
         self._objects.prepare_look(self._comm, self._situation.steps, True)
         self.ordinal += 1
         try:
@@ -250,7 +242,7 @@ class Presenter:
     def _prepare_objects(self) -> None:
         """It costs the same however much is asked, and is timed apart from a frame's own work. Collective."""
         began_s = self.sensor.worked_s()
-        self.update_objects()
+        self._bindings.update_objects()
         if self._objects.audited:
             self._objects.prepare_look(self._comm, self._situation.steps, self._voter.parted)
         self._bound_s += self.sensor.worked_s() - began_s
@@ -273,7 +265,7 @@ class Presenter:
         for duty in duties.busy:
             duty.step_s = self._rhythm.step_s
         if looks:
-            self.update_objects()
+            self._bindings.update_objects()
         if looks and self._objects.audited:
             duties.audit_meshes(self._situation.steps, self._voter.parted)
         news = self._lane.serve(self.node, (int(step), time, self._ledger.applied, self.ordinal), looks)
@@ -285,7 +277,7 @@ class Presenter:
         self._situation.due.answers = self._voter.asked  # A later ballot may have come before this `publish`.
         self._situation.answered_at = self._situation.steps
         began_s = clock.now_s()
-        self.update_objects()
+        self._bindings.update_objects()
         self._publisher.fetching_s = clock.now_s() - began_s
         if node := self.node:
             self.words[ANSWERING] = AT_QUERIES

@@ -72,6 +72,17 @@ def hooks_around(findings: Findings, run_hooks: Callable[[], None], objects: Col
             findings.note(Contract.INDEPENDENT_HOOKS, str(before.owner.misfit(before.field, evidence)))
 
 
+@contextmanager
+def without_trace(findings: Findings, owners: Collection[Fielded]) -> Iterator[None]:
+    """Around a write that is proposed on and taken back. The solver proposes just before it, and just after."""
+    snapshots = [Snapshot(it, field) for it in owners for field in it.stored]
+    yield
+    for before in snapshots:
+        if (after := before.again()) and before.differs_from(after).any():
+            evidence = "stays changed after the solver has proposed on a write that was then taken back"
+            findings.note(Contract.STEADY_PROPOSALS, str(before.owner.misfit(before.field, evidence)))
+
+
 class Handlers:
     """Compares the objects before and after each of the solver's handlers.
 

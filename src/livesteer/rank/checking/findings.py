@@ -23,13 +23,14 @@ class Contract(Enum):
     SAME_CALLS = "Make each collective call on every rank, in the same order and with the same step"
     LAST_STEP = "Pass last=True to the final end_step, or to the final apply on all ranks"
     STEADY_PROPOSALS = (
-        "The function that end_step is given may run many times in a step, so it must only read the state"
+        "The function that end_step is given may run many times in a step, and on a write that is then taken back. So "
+        "it must only read the state, and replace its diagnostics whole. Mend the state in the step, or in a reaction"
     )
     INDEPENDENT_HOOKS = (
         "on_access, on_edit and a writable field's function may be called before the function that proposes, so they "
         "must not use what it works out. Bind a field to the diagnostic itself, or have that function fill the field"
     )
-    REQUESTS_TAKEN = "Take each request's calls from its queue before a checkpoint, or a resumed run lacks them"
+    REQUESTS_TAKEN = "Declare the object on rank 0 too, or take each request's calls from its queue before a checkpoint"
     FITTING_ARRAYS = "At each step's end, each field's function must give an array that fits the layout"
     OWN_MEMORY = "Bind the memory that the solver computes from, give the field a setter, or declare it read-only"
     ANNOUNCED_WRITES = (

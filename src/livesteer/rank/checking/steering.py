@@ -12,12 +12,14 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from livesteer._native import without_traps
+from livesteer.model.entries import Command
 from livesteer.model.errors import UsageError
 from livesteer.model.region import brief
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.boundary import parting
 from livesteer.rank.checking import objects
-from livesteer.rank.checking.commands import Handlers, Traces, hooks_around
+from livesteer.rank.checking.commands import Handlers, Traces, hooks_around, without_trace
 from livesteer.rank.checking.findings import Contract, Findings, calmly
 from livesteer.rank.checking.loans import Loans
 from livesteer.rank.collectives.comm import Communicator
@@ -29,10 +31,11 @@ from livesteer.rank.objects.parameters import Parameters
 from livesteer.rank.objects.unstructured import Unstructured
 from livesteer.rank.publishing.publisher import Publisher
 from livesteer.rank.steering import Steering
+from livesteer.wire import codec
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
-_WRITES_FORESEEN = 8  # `on_edit` is tested for the writes among so many of the next commands.
+_WRITES_FORESEEN = 8  # `on_edit` and the proposal are tested for the writes among so many of the next commands.
 
 
 class _Publisher(Publisher):
@@ -94,6 +97,7 @@ class CheckedSteering(Steering):
         self._cell_owners = objects.CellOwners(findings, publisher._problems)
         self._forced: set[tuple[str, str]] = set()  # Each rank has read these parameters by its own clock.
         self._deleted_after_saving: dict[str, int] = {}  # The step of each, by name.
+        self._on_first_rank: list[str] = []  # The keys of the objects that rank 0 had at the last `publish`.
         self._checked_steps = 0
         self._has_asked = False  # True if the solver has read `looking` since the last `publish`.
 
@@ -127,15 +131,33 @@ class CheckedSteering(Steering):
         if repr(first.tolist()) != repr(second.tolist()):
             evidence = f"two calls in a row have proposed {brief(first.tolist())} and {brief(second.tolist())}"
             self._findings.hint(Contract.STEADY_PROPOSALS, "", evidence)
+        for command in self._foreseen(step):
+            self._try_proposal_on(command, propose)
         return first.size
+
+    def _try_proposal_on(self, command: Command, propose: Callable[[], Any]) -> None:
+        """An ordinary run may propose after a write that it then takes back."""
+        commands = self._commands
+        if not (command.builtin and commands._applier.may_try(command)) or commands.runs_solver(command):
+            return
+        with without_trace(self._findings, self._own(Fielded)):
+            if originals := without_traps(commands._applier.try_out, (command,)).originals:
+                with suppress(Exception):  # The command will meet that itself.
+                    propose()
+                commands.tentative.put_back(originals)
+                propose()
+                self._publisher.bindings.update_objects()
+
+    def _foreseen(self, step: int) -> list[Command]:
+        repeats = self._commands._repeats
+        count = repeats.succeeded_at(step, _WRITES_FORESEEN) if repeats.steps else _WRITES_FORESEEN
+        return [decode_command(it.body) for it in islice(self._ledger.pending, count)]
 
     def _run_hooks(self, step: int) -> None:
         """`on_access`, and `on_edit` for each field that a built-in command is about to write."""
-        if on_access := self._boundary.presenter.on_access:
-            on_access()
-        repeats = self._commands._repeats
-        count = repeats.succeeded_at(step, _WRITES_FORESEEN) if repeats.steps else _WRITES_FORESEEN
-        for command in [decode_command(it.body) for it in islice(self._ledger.pending, count)]:
+        self._publisher.bindings.note_solvers_turn()
+        self._publisher.bindings.update_objects()
+        for command in self._foreseen(step):
             owner = self._commands.targets.get(command.key)
             if command.builtin and isinstance(owner, Fielded) and not owner.is_empty:
                 with suppress(Exception):  # The write will meet that, and be rejected.
@@ -153,6 +175,7 @@ class CheckedSteering(Steering):
         if self._is_checking():
             self._boundary.update_objects()
             calmly(self._publisher.traces.check, self._own(Fielded))
+            self._publisher.bindings.note_solvers_turn()  # The boundary then calls `on_access` as an ordinary one does.
         self._findings.step = step
 
     def _apply(self, last: bool) -> frozenset[str]:
@@ -184,9 +207,9 @@ class CheckedSteering(Steering):
         if not is_whole and self._comm.rank == 0 and self._comm.size > 1:
             evidence = "this checkpoint leaves tracks in files, which may be gone or incomplete at a resume"
             self._findings.hint(Contract.SAVING_TOGETHER, "", evidence)
-        for owner in self._objects.own.values():
-            for name in [name for name, it in owner.handlers.items() if it.queue and it.queue[-1]]:
-                evidence = f"calls of {owner.spec.name}.{name} are still in their queue, which no checkpoint holds"
+        for owner in [it for it in self._objects.own.values() if it.key not in self._on_first_rank]:
+            for name in owner.waiting_calls():
+                evidence = f"calls of {owner.spec.name}.{name} are still in their queue, which rank 0 can't save"
                 self._findings.hint(Contract.REQUESTS_TAKEN, f"{owner.key} {name}", evidence)
         return super().checkpoint(together=together)
 
@@ -236,4 +259,5 @@ class CheckedSteering(Steering):
         self._forced.update([(it.key, name) for it in self._own(Parameters) for name in it._differing])
         objects.check_parameters(findings, self._own(Parameters), self._forced)
         self._publisher.handlers.compare()
+        self._on_first_rank = codec.decode(self._comm.broadcast(codec.encode(list(self._commands.targets)), 0))
         self._checked_steps += 1

@@ -12,6 +12,7 @@ Most commands need no vote of their own, since they share one (tentative.py). Ei
 
 A solver may work out diagnostics as it proposes. So that no command's result depends on when it arrived, the solver has
 proposed since the last change before a check, a handler, a `where`, or a command with a reaction begins.
+So has `on_access` run, which a built-in write needs too if a handler, a reaction or a set has come before it.
 """
 
 from __future__ import annotations
@@ -19,8 +20,9 @@ from __future__ import annotations
 import logging
 import struct
 import zlib
-from collections.abc import Callable, Hashable, Mapping, Sequence
-from contextlib import suppress
+from collections import deque
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import islice
 from typing import Any, NamedTuple
@@ -38,7 +40,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of
-from livesteer.rank.bindings.binding import Bindings
+from livesteer.rank.bindings.binding import Bindings, Stale
 from livesteer.rank.bindings.storage import is_writable
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.collectives.failures import Failures, describe
@@ -118,6 +120,8 @@ class Applier:
         self._memory = bytearray(_ONE_PART.size)
         self._votes = np.frombuffer(self._memory)
         self._checked: dict[int, dict[str, Any]] = {}  # What this command's or group's requests add to their arguments.
+        # While commands run before their vote: the calls of requests, which join their queues only after it.
+        self.held_back: list[tuple[deque[dict[str, Any]], dict[str, Any]]] | None = None
         self._by_builtin: set[str] = set()  # What this group's built-in commands have edited.
 
     def run(
@@ -130,6 +134,7 @@ class Applier:
     ) -> Result:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
         if not is_checked:
+            self._update_objects(command, rules)
             self._begin(rules)
         self.verdicts.note_change()
         self._prepare_solver(command)
@@ -156,6 +161,7 @@ class Applier:
 
     def stage_again(self, command: Command, arrays: Arrays, rules: Rules) -> None:
         """Collective, for a built-in write that an earlier attempt rejected. Its `on_edit` had been called by then."""
+        self._update_objects(command, rules)
         self.rules = self._bindings.rules = rules
         self._examine(command, arrays, False, self._consult(self.targets.get(command.key), command))
 
@@ -180,6 +186,7 @@ class Applier:
 
     def try_out(self, command: Command) -> Tried:
         """Do as much of a command as can be taken back. It calls no collective."""
+        self._update_objects(command, rules_of(command.format))
         target = self.targets.get(command.key)
         is_missed = command.builtin and self._passes_by(target, command)
         if is_missed and not self._reactions.follow(command.effects):
@@ -228,6 +235,33 @@ class Applier:
         bindings.edited.clear()
         self._by_builtin.clear()
         self._checked.clear()
+
+    def _update_objects(self, command: Command, rules: Rules) -> None:
+        """Before a command, or a part of a group. A set of parameters that has no reaction uses no table."""
+        if not (self._bindings.stale and rules.sees_earlier_changes) or self._reactions.owed:
+            return
+        if not command.builtin or "program" in command.args or self._reactions.follow(command.effects):
+            self._bindings.update_objects(Stale.VALUES)
+        elif not isinstance(self.targets.get(command.key), Parameters):
+            self._bindings.update_objects(Stale.TABLES)
+
+    def update_tables(self) -> None:
+        """Before cells are put back, since what has run meanwhile may have moved them."""
+        if self.rules.sees_earlier_changes and not self._reactions.owed:
+            self._bindings.update_objects(Stale.TABLES)
+
+    @contextmanager
+    def _showing_held_back(self) -> Iterator[None]:
+        """A check sees the earlier calls in their queues, as if it ran alone. Nothing else can take them from there."""
+        calls = self.held_back if self.held_back and self.rules.sees_earlier_changes else ()
+        for queue, arguments in calls:
+            queue.append(arguments)
+        try:
+            yield
+        finally:
+            for queue, arguments in reversed(calls):
+                if queue and queue[-1] is arguments:
+                    queue.pop()
 
     def _prepare_solver(self, command: Command) -> None:
         """Call it before anything is staged, since the solver must not propose between a write and its reaction."""
@@ -348,11 +382,14 @@ class Applier:
             arguments = self._arguments(target, command, arrays)
             if (handler := target.handlers[command.name]).check:
                 cause = Cause.CHECK
-                pieces = handler.check(target, **arguments) if checking else None
+                with self._showing_held_back():
+                    pieces = handler.check(target, **arguments) if checking else None
                 if checking and command.queued and handler.queue is not None:
                     self._checked[id(command)] = {CHECKED: pieces}
                     if not callable(pieces):
                         result = self._result_of_call(target, command, target.count_of(pieces))
+                        if self.held_back is not None:
+                            self.held_back.append((handler.queue, arguments))
                         return result, Staged(result.pieces, None, partial(handler.queue.append, arguments))
             elif command.builtin and isinstance(target, Fielded) and self.rules.vets_first:
                 # Staging calls `on_edit`, which shouldn't hear of a write that a survey may yet reject.
@@ -453,6 +490,7 @@ class Applier:
         left: list[Hashable] | None = None  # their fingerprint, as the solver's own command begins
         self._reacted = False
         for place, part in enumerate(parts):
+            self._update_objects(part, self.rules)
             # An earlier part's handler may have bound a field again, or deleted an object.
             refused = self._admit(part, arrays[place], checking=False) if place else None
             if refused and (stops or refused.fate == "rejected"):
@@ -513,6 +551,8 @@ class Applier:
     def _put_back_cells(self, originals: Originals, is_right: bool) -> bool:
         """Collective. False, with nothing done on any rank, unless it `is_right` and is possible on all."""
         self.verdicts.note_own_change()  # Parameters may be put back even so.
+        if originals.field_names:
+            self.update_tables()
         if not self.verdicts.on_all(is_right and originals.stand()):
             return False
         for step in (originals.prepare, originals.put_back_cells):

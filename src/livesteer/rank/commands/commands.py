@@ -62,7 +62,7 @@ from livesteer.model.entries import (
 from livesteer.model.errors import UsageError
 from livesteer.model.monitors import Monitors
 from livesteer.model.series import NEEDS_TIME
-from livesteer.rank.bindings.binding import Bindings
+from livesteer.rank.bindings.binding import Bindings, Stale
 from livesteer.rank.collectives.comm import Counting, Timed, anywhere, least_of
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands.applier import Applier, Arrays
@@ -294,6 +294,11 @@ class Commands:
             self._repeated_at = step
         self.timeline.reach(step, time)
 
+    def update_objects(self) -> None:
+        """Have the solver set its tables, unless that would come between a command and its reaction."""
+        if not (self.tentative.passed or self._reactions.owed):
+            self._bindings.update_objects(Stale.TABLES)
+
     def force_early(self) -> list[float]:
         """For `end_step`: move the parameters that follow series, if that needs no collective. Returns two votes."""
         time = self.timeline.time
@@ -486,6 +491,7 @@ class Commands:
         values: dict[str, dict[str, Any]],
         units: dict[str, dict[str, str]],
         duties: Callable[[], dict[str, bytes]],
+        calls: dict[str, dict[str, list[dict[str, Any]]]],
     ) -> bytes:
         if self.applying:
             raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
@@ -521,6 +527,7 @@ class Commands:
                 duties=duties(),
                 names=list(self._names),
                 lineage=self._lineage,
+                calls=calls,
                 slack=self.resumed.slack if self.step == self.resumed.step else self.timeline.now.slack,
             )
         )

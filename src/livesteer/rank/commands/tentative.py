@@ -8,7 +8,8 @@ stops there. The commands before the first at which any rank stopped stand. The 
 which they stopped then runs alone (applier.py), where its failure is explained. So nothing here decides a failure.
 
 A rank may add to its list some entries that others may lack. They run *ahead*. Stopping at one of those is no failure,
-and it simply waits for the next step.
+and it simply waits for the next step. The solver's proposal sees such a write, and may mend other fields because of it,
+as by stopping the water in a cell that is now dry. What it changes in the written cells is taken back with the write.
 """
 
 from __future__ import annotations
@@ -23,6 +24,8 @@ from msgspec.structs import replace
 from livesteer.model.entries import FATES, Command
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands.applier import Applier, Tried
+from livesteer.rank.commands.side_effects import SideEffects
+from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result
 
 COMMANDS_MAX = 256  # in one list
@@ -51,6 +54,7 @@ class Tentative:
         self._applier = applier
         self._failures = failures
         self._lap_s = lap_s
+        self._side_effects = SideEffects()
         self._commands: list[Command] = []
         self._first = 0  # The first of those has this index.
         self._shared = 0  # So many of them are on every rank's list.
@@ -66,6 +70,7 @@ class Tentative:
         """
         if not self._commands:
             self._first, self._shared, self._may_run = applied + 1, 0 if is_harmless else len(commands), may_run
+            self._applier.held_back = []
         first = self._first + len(self._commands)
         self._commands += commands
         votes = [STOPPED] * len(commands)
@@ -79,7 +84,10 @@ class Tentative:
                     continue
                 tried = self._applier.try_out(command)
                 self._done.append((tried, self._lap_s()))
-                has_run = tried.result is not None and not (is_harmless and tried.originals and not is_harmless())
+                has_run = tried.result is not None
+                if has_run and is_harmless and tried.originals:
+                    with self._side_effects.kept_in(tried.originals):
+                        has_run = is_harmless()
                 if has_run and tried.result:
                     votes[place] = _VOTES[tried.result.fate]
                 elif tried.is_checked and not is_harmless:
@@ -125,16 +133,21 @@ class Tentative:
 
     def _take_back(self, kept: int) -> bool:
         """True if anything had been written."""
-        has_written = False
+        has_written, self._applier.held_back = False, None
         while len(self._done) > kept:
             if originals := self._done.pop()[0].originals:
                 has_written = True
-                self._applier.verdicts.note_own_change()
-                with suppress(Exception):  # `on_edit` has already let these very rows be written.
-                    originals.prepare()
-                try:
-                    originals.put_back_cells()
-                    originals.put_back_values()
-                except Exception as failure:
-                    self._failures.hold(failure, spoils=True)
+                self.put_back(originals)
         return has_written
+
+    def put_back(self, originals: Originals) -> None:
+        self._applier.verdicts.note_own_change()
+        with suppress(Exception):  # `on_edit` has already let these very rows be written.
+            if originals.field_names:
+                self._applier.update_tables()
+            originals.prepare()
+        try:
+            originals.put_back_cells()
+            originals.put_back_values()
+        except Exception as failure:
+            self._failures.hold(failure, spoils=True)

@@ -11,7 +11,7 @@ that they wrote must be as they left them.
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import suppress
 from copy import copy
 from typing import Any, NamedTuple
@@ -45,6 +45,10 @@ class _Rows(NamedTuple):
         return not isinstance(storage, list)
 
 
+Block = PatchCells | Swept | _Rows
+Copies = list[tuple[Block, np.ndarray]]
+
+
 class _Field(NamedTuple):
     owner: Fielded
     name: str
@@ -54,7 +58,7 @@ class _Field(NamedTuple):
 class _Write(NamedTuple):
     field: _Field
     rows: np.ndarray
-    before: list[tuple[PatchCells | Swept | _Rows, np.ndarray]]
+    before: Copies
 
 
 class Originals:
@@ -62,7 +66,8 @@ class Originals:
 
     def __init__(self) -> None:
         self._writes: list[_Write] = []
-        self._tables: dict[_Field, Any] = {}
+        self._tables: dict[_Field, tuple[Any, list[np.ndarray]]] = {}  # Each one's table then, and its columns.
+        self.side_effects: list[Callable[[], None]] = []  # They take back what the proposal has made of the writes.
         self._kept: dict[_Field, int] = {}  # So many bytes are kept of each.
         self._whole: set[_Field] = set()  # All their rows have been kept, so later writes need not be.
         self._values: dict[Parameters, dict[str, Any]] = {}
@@ -89,13 +94,16 @@ class Originals:
     ) -> None:
         """Only the `blocks` of these rows, if there are any. With no rows, it is the whole field."""
         if (field := _Field(owner, name, id(owner.table))) not in self._whole:
-            self._tables[field] = owner.table
+            self._tables[field] = owner.table, owner.columns()
             if rows is None:
                 rows = _row_numbers(values, None)
                 self._whole.add(field)
-            parts = _whole_rows(values, rows) if blocks is None else blocks
-            before = [(it, it.read(values) if it.is_copied(values) else it.read(values).copy()) for it in parts]
-            self._add(_Write(field, rows, before), values)
+            parts = whole_rows(values, rows) if blocks is None else blocks
+            self._add(_Write(field, rows, copy_cells(values, parts)), values)
+
+    def places(self) -> list[tuple[Fielded, str, np.ndarray, list[Block]]]:
+        """The object, field, rows and blocks of each write."""
+        return [(it.field.owner, it.field.name, it.rows, [block for block, _ in it.before]) for it in self._writes]
 
     def keep_value(self, owner: Parameters, name: str, copied: bool = False) -> None:
         saved = owner.saved()
@@ -108,43 +116,45 @@ class Originals:
             self._values[owner] = values | self._values.get(owner, {})
         self._tables |= later._tables
         for write in [it for it in later._writes if it.field not in self._whole]:
-            self._add(write, write.field.owner.array(write.field.name) if _stands(write.field) else None)
+            self._add(write, write.field.owner.array(write.field.name) if self._stands(write.field) else None)
 
     def fingerprint(self) -> list[Hashable]:
         """Of the present state of the rows and parameters that were written."""
         found: list[Hashable] = [codec.encode([it.saved()[name] for name in own]) for it, own in self._values.items()]
         for field, rows in self._rows_by_field():
-            if not _stands(field):
+            if not self._stands(field):
                 found.append(None)
             elif isinstance(values := field.owner.array(field.name), Remote):
-                found += [digest_of(it.read(values), None) for it in _whole_rows(values, rows)]
+                found += [digest_of(it.read(values), None) for it in whole_rows(values, rows)]
             else:
                 found.append(digest_of(values, rows))
         return found
 
     def stand(self) -> bool:
         """Whether the cells are all still where they were."""
-        return all(map(_stands, self._tables))
+        return all(map(self._stands, self._tables))
 
     def prepare(self) -> bool:
         """Whatever is likely to fail, so that all ranks may know of it before any has put a value back."""
         written = list(self._rows_by_field())
         for (owner, name, _), rows in written:
             owner.edit(name, rows)
-        return all([_stands(it) and is_writable(it.owner.array(it.name), rows.view) for it, rows in written])
+        return all([self._stands(it) and is_writable(it.owner.array(it.name), rows.view) for it, rows in written])
 
     def put_back_cells(self) -> bool:
+        for put_back in self.side_effects:
+            put_back()
         for field, _, before in reversed(self._writes):
             owner, storage = field.owner, field.owner.array(field.name)
             for part, cells in before:
-                now, bits = part.read(storage), f"u{cells.itemsize}"
-                if (now.view(bits) != cells.view(bits)).any():
+                if differs(now := part.read(storage), cells):
                     now[...] = cells
                     part.write(storage, now)
                 elif owner.rules.resends_old_values and owner.bound[field.name].setter:
                     # The setter may be holding the failed write for its next step. One that raises holds nothing.
                     with suppress(Exception):
                         part.write(storage, now)
+            owner.note_write()
         return True
 
     def put_back_values(self) -> None:
@@ -169,18 +179,29 @@ class Originals:
         for field in dict.fromkeys([it.field for it in self._writes]):
             yield field, np.unique(np.concatenate([it.rows for it in self._writes if it.field == field]))
 
+    def _stands(self, field: _Field) -> bool:
+        """Whether its rows still mean what they did. A deleted object's memory may have been freed."""
+        owner, (table, columns) = field.owner, self._tables[field]
+        is_same = owner.table is table or (  # `on_access` may have set the same one again.
+            owner.rules.sees_earlier_changes and all(map(np.array_equal, columns, owner.columns()))
+        )
+        if owner.is_deleted or not is_same:
+            return False
+        try:
+            owner.check_writable(field.name)
+            owner.array(field.name)
+        except UsageError:
+            return False
+        return True
 
-def _stands(field: _Field) -> bool:
-    """Whether its rows still mean what they did. A deleted object's memory may have been freed."""
-    owner = field.owner
-    if owner.is_deleted or id(owner.table) != field.table:
-        return False
-    try:
-        owner.check_writable(field.name)
-        owner.array(field.name)
-    except UsageError:
-        return False
-    return True
+
+def copy_cells(storage: Any, blocks: Sequence[Block]) -> Copies:
+    return [(it, it.read(storage) if it.is_copied(storage) else it.read(storage).copy()) for it in blocks]
+
+
+def differs(now: np.ndarray, before: np.ndarray) -> bool:
+    bits = f"u{before.itemsize}"
+    return bool((now.view(bits) != before.view(bits)).any())
 
 
 def _row_numbers(values: Any, rows: Any) -> np.ndarray:
@@ -195,7 +216,7 @@ def _row_numbers(values: Any, rows: Any) -> np.ndarray:
     return numbers[[values[it] is not None for it in numbers.tolist()]] if isinstance(values, list) else numbers
 
 
-def _whole_rows(values: Any, rows: np.ndarray) -> list[_Rows]:
+def whole_rows(values: Any, rows: np.ndarray) -> list[_Rows]:
     is_listed = isinstance(values, list) or (isinstance(values, Remote) and values.is_listed)
     return list(map(_Rows, rows[:, None] if is_listed or not len(rows) else rows[None]))
 

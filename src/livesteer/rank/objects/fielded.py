@@ -85,6 +85,8 @@ class Fielded(Steerable):
         self.table_watchers: list[Callable[[], None]] = []  # They are called whenever the table is set.
         self.static_values: dict[str, Any] = {}  # Where each static field was when it was last read.
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
+        self._copied: set[str] = set()  # The fields whose functions fill one buffer.
+        self._has_had_rows = False
         self.has_remote = False  # True once any field has been a `Remote`.
         # The shapes of arrays that have fitted this table: by kind of value, and the same sets by field.
         kinds = {name: (it.association, it.components, it.ghosts) for name, it in self.stored.items()}
@@ -191,6 +193,15 @@ class Fielded(Steerable):
             raise self._refusal(field, problem) from problem.__cause__
         finally:
             self._publisher.fetching_s += monotonic() - began_s
+
+    def ask_read_only(self, field: str) -> Any:
+        binding = self.bound.get(field)
+        return binding.ask() if isinstance(binding, Function) and not self.is_empty else None
+
+    def copy_answers(self, field: str) -> None:
+        self._copied.add(field)
+        if isinstance(binding := self.bound.get(field), Function):
+            binding.fills_shared_buffer = True
 
     def host_array(self, field: str) -> Any:
         """The same, but a `Remote` is fetched whole."""
@@ -336,6 +347,10 @@ class Fielded(Steerable):
         for shapes in self._shapes.values():
             shapes.clear()
         self._owned = _NO_FLAGS
+        if not (self._has_had_rows or self.is_empty):
+            self._has_had_rows = True
+            for field in self.bound:
+                self._watch_for_staging(field)
         for watcher in self.table_watchers:
             watcher()
 
@@ -418,6 +433,14 @@ class Fielded(Steerable):
                     raise self.misfit(field, _LOOPED.format(f"{owner.spec.name}[{name!r}]"))
         self.bind(field, binding)
         self._bindings.note(binding)
+        binding.fills_shared_buffer = field in self._copied
+        if self._has_had_rows:
+            self._watch_for_staging(field)
+
+    def _watch_for_staging(self, field: str) -> None:
+        """A field that is written in place is the solver's own memory, and no buffer."""
+        if isinstance(binding := self.bound[field], Function) and (binding.setter or not self.stored[field].writable):
+            self._bindings.staging.add(self, field)
 
     def _begin_edit(self, field: str, rows: Any, announced: bool) -> Any:
         """Returns the field's values, of which a `Remote` has yet to be opened."""

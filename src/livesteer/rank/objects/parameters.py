@@ -16,6 +16,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.parts import ParametersPart
 from livesteer.model.region import Region, brief
 from livesteer.model.spec import ObjectSpec, Param
+from livesteer.rank.bindings.binding import Stale
 from livesteer.rank.objects.objects import Frames, Steerable
 from livesteer.rank.objects.steerable import Handler
 from livesteer.wire import codec
@@ -60,9 +61,12 @@ class Parameters(Steerable):
         if name not in self.values:
             raise UsageError(f"{self.spec.name} has no parameter {name!r}; it has {', '.join(self.values)}")
         if (bindings := self._publisher.bindings).handling:
-            bindings.edited.add(f"{self.spec.name}.{name}")
+            bindings.edited.add(label := f"{self.spec.name}.{name}")
+            bindings.unheard.add(label)
             if bindings.keeper:
                 bindings.keeper.keep_value(self, name)
+        elif bindings.is_updating and bindings.unheard and f"{self.spec.name}.{name}" in bindings.unheard:
+            return  # An `on_access` that mirrors the solver's variables must not undo a command.
         if name in self._unlike:
             self._doubts += bool(bindings.handling and self._unlike[name])
             self._unlike[name] = not bindings.handling
@@ -155,6 +159,7 @@ class Parameters(Steerable):
         self.values[name] = value
         self._digests.pop(name, None)
         self._digest = self.encoded = None
+        self._publisher.bindings.note_change(Stale.TABLES)
 
     def _note_type(self, name: str, array: np.ndarray | None) -> None:
         """An array of the type that it replaces may have been made from a client's, and so is no choice."""

@@ -14,16 +14,18 @@ from msgspec.structs import replace
 
 from livesteer.commands import builtin_commands
 from livesteer.model import params
+from livesteer.model.entries import STOP
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Part
-from livesteer.model.region import brief
+from livesteer.model.region import Everywhere, brief
 from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
-from livesteer.rank.bindings.binding import Bindings
+from livesteer.rank.bindings.binding import Bindings, Stale
 from livesteer.rank.objects.declare import check_importable, declaring
 from livesteer.views import builtin_views, describe
 
 CHECKED = "#checked"  # Among a request's arguments: what its check returned before the vote, after which none may fail.
 _COST_S_MAX = 86_400
+Calls = dict[str, list[dict[str, Any]]]  # The arguments that wait in each request's queue.
 
 
 class Handler(NamedTuple):
@@ -73,6 +75,7 @@ class Steerable:
         self.handlers = {
             name: Handler(self._handling(np.errstate(all="ignore")(it[1]))) for name, it in builtin.items()
         }
+        self.resumed_calls: Calls = {}  # Those of a checkpoint, for requests that have not been declared again yet.
         self.compared = False  # with the other ranks' declarations, since it last changed
 
     def command(
@@ -116,6 +119,7 @@ class Steerable:
 
         The check takes a target and the command's parameters, and may return how many pieces the call concerns here.
         If it raises on no rank, all get the arguments as a dict. It must not communicate or change anything.
+        A checkpoint holds the calls that are still in the queue, unless they have the effect "stop".
         For a call that can't wait, it may return a function on all ranks. That then runs as the call's handler.
         """
         queue: deque[dict[str, Any]] = deque()
@@ -130,7 +134,17 @@ class Steerable:
         self.command(hand_over, name=(name := name or check.__name__), effects=effects, check=check, cost_s=cost_s)
         self._redeclare(commands=self.spec.commands | {name: replace(self.spec.commands[name], queued=True)})
         self.handlers[name] = self.handlers[name]._replace(queue=queue)
+        declared = self.spec.commands[name].params
+        queue.extend([params.bind(self.spec, declared, it) for it in self.resumed_calls.pop(name, ())])
         return queue
+
+    def waiting_calls(self) -> Calls:
+        """For a checkpoint. A resumed run must not stop again."""
+        return self.resumed_calls | {
+            name: [{key: None if isinstance(it, Everywhere) else it for key, it in call.items()} for call in own.queue]
+            for name, own in self.handlers.items()
+            if own.queue and STOP not in self.spec.commands[name].effects
+        }
 
     def view(self, name: str, path: str) -> None:
         """Declare a view by the import path of a `livesteer.View` subclass, which agents and gateways import."""
@@ -151,8 +165,14 @@ class Steerable:
 
     def write(self, commit: Callable[[], object]) -> None:
         """Carry out a built-in write that has been staged."""
-        with np.errstate(all="ignore"):
-            self._handling(lambda _: commit())(self)
+        try:
+            with np.errstate(all="ignore"):
+                self._handling(lambda _: commit())(self)
+        finally:
+            self.note_write()
+
+    def note_write(self) -> None:
+        self._publisher.bindings.note_change(Stale.VALUES)
 
     @property
     def is_unfinished(self) -> bool:
@@ -166,8 +186,9 @@ class Steerable:
             raise UsageError(f"the handler must return a count of pieces or None, not {brief(pieces)}") from error
 
     def commanded(self) -> None:
-        """A command has changed something here, and perhaps the memory of any other object."""
+        """A handler has run, which may have changed any object's memory and layout."""
         self._publisher.bindings.end_bounds()
+        self._publisher.bindings.forget(Stale.TABLES)
 
     def _handling(self, function: Callable[..., Any]) -> Callable[..., Any]:
         """A command's writes are finished when it returns or raises."""

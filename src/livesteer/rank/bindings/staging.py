@@ -1,0 +1,103 @@
+"""Finds read-only fields whose functions fill one buffer, as when each downloads from a GPU into the same host array.
+
+Asking one of those changes another's answer, so each answer is copied at once. Fields may also share memory because
+they are views of the same cells, and those must not be copied. Addresses can't tell the two apart, and nor can values
+while the fields are equal, as they often are at the start. So fields that overlap are tested before each use until it
+is clear. Until then they hold the same values either way.
+"""
+
+from __future__ import annotations
+
+from contextlib import suppress
+from typing import Any, Protocol
+
+import numpy as np
+from msgspec import Struct
+
+from livesteer._native import digest, spans
+from livesteer.budget import clock
+
+_BYTES_PER_S_MAX = 1e11  # A function that returns faster than this has filled nothing.
+_STATES_MAX = 3  # Fields that have stayed equal through so many different states are the same cells.
+
+
+class Source(Protocol):
+    """An object's side of this."""
+
+    def ask_read_only(self, field: str) -> Any:
+        """What the field's function gives, unchecked."""
+
+    def copy_answers(self, field: str) -> None: ...
+
+
+class _Overlap(Struct):
+    fields: list[tuple[Source, str]]
+    states: set[tuple[int, ...]] = set()
+
+
+class Staging:
+    def __init__(self) -> None:
+        self.has_work = False
+        self._fields: dict[tuple[Source, str], None] = {}
+        self._is_surveyed = True
+        self._overlaps: list[_Overlap] = []
+
+    def add(self, owner: Source, field: str) -> None:
+        if (owner, field) not in self._fields:
+            self._fields[owner, field] = None
+            self.has_work, self._is_surveyed = True, False
+
+    def remove(self, owner: object) -> None:
+        self._fields = {it: None for it in self._fields if it[0] is not owner}
+
+    def test(self) -> None:
+        """Call it if it `has_work`, before any field is used."""
+        if not self._is_surveyed:
+            self._is_surveyed, self._overlaps = True, self._survey()
+        self._overlaps = [it for it in self._overlaps if not self._settle(it)]
+        self.has_work = bool(self._overlaps)
+
+    def _survey(self) -> list[_Overlap]:
+        fields = list(self._fields) if len(self._fields) > 1 else []
+        answers = {it: cells for it in fields if (cells := _first_array(*it)) is not None}
+        bounds = np.frombuffer(spans(list(answers.values())), np.int64).reshape(-1, 2).tolist()
+        overlaps: list[_Overlap] = []
+        furthest = 0
+        for (start, end), field in sorted(zip(bounds, answers, strict=True), key=lambda it: it[0]):
+            if start >= furthest:
+                overlaps.append(_Overlap([]))
+            overlaps[-1].fields.append(field)
+            furthest = max(furthest, end)
+        return [it for it in overlaps if len(it.fields) > 1]
+
+    def _settle(self, overlap: _Overlap) -> bool:
+        """True once it is clear whether these fields fill one buffer."""
+        answers, digests, may_fill = [], [], False
+        for field in [it for it in overlap.fields if it in self._fields]:
+            began_s = clock.now_s()
+            if (cells := _first_array(*field)) is not None:
+                may_fill |= clock.now_s() - began_s > cells.nbytes / _BYTES_PER_S_MAX
+                answers.append(cells)
+                digests.append(digest(cells, b""))
+        if digests != [digest(it, b"") for it in answers]:
+            for owner, name in overlap.fields:
+                owner.copy_answers(name)
+            return True
+        overlap.states.add(tuple(digests))
+        return not may_fill or len(overlap.states) >= _STATES_MAX
+
+
+def copy_of(given: Any) -> Any:
+    if isinstance(given, list | tuple):
+        return [copy_of(it) for it in given]
+    return given.copy("K") if isinstance(given, np.ndarray) else given
+
+
+def _first_array(owner: Source, field: str) -> np.ndarray | None:
+    """The field's stack of numbers, or its first patch."""
+    with suppress(Exception):  # Whatever reads the field will meet that too.
+        given = owner.ask_read_only(field)
+        for it in given if isinstance(given, list | tuple) else [given]:
+            if isinstance(it, np.ndarray) and it.size and it.dtype.kind in "fiub":
+                return it.view(np.ndarray)
+    return None

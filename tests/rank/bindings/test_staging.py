@@ -1,0 +1,47 @@
+"""Fields whose functions fill one buffer are each read rightly, and views of the same cells are not copied."""
+
+import numpy as np
+import pytest
+
+import livesteer
+
+
+def water_with(functions):
+    steering = livesteer.attach(unsteered=True)
+    water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(64, 64), fields=dict.fromkeys(functions, "m/s"))
+    for name, function in functions.items():
+        water[name] = function
+    water.set_layout(0, (0, 0), (64, 64))
+    return water
+
+
+def read_together(water):
+    """As a frame does."""
+    with (bindings := water._bindings):
+        bindings.note_solvers_turn()
+        bindings.update_objects()
+        return water.arrays()
+
+
+@pytest.mark.parametrize("form", [lambda it: it, lambda it: [it[0]]])
+@pytest.mark.parametrize("still_steps", [0, 10])
+def test_fields_that_fill_one_buffer_keep_their_own_values(form, still_steps):
+    def download(number):
+        host[...] = state[number]
+        return form(host)
+
+    state, host = np.zeros((2, 1, 64, 64)), np.empty((1, 64, 64))
+    water = water_with({"u": lambda: download(0), "v": lambda: download(1)})
+    for value in [0] * still_steps + [1, 2]:
+        state[0, 0, 5, 5], state[1, 0, 5, 5] = value, -value
+        assert [it[0][5, 5] for it in read_together(water).values()] == [value, -value]
+        water["u"] = lambda: download(0)
+
+
+def test_views_of_the_same_cells_are_neither_copied_nor_tested_for_long():
+    cells = np.zeros((1, 64, 64, 2))
+    water = water_with({"u": lambda: cells[..., 0], "v": lambda: cells[..., 1], "east": lambda: cells[..., 0]})
+    for _ in range(3):
+        cells += 1
+        assert all([np.shares_memory(it, cells) for it in read_together(water).values()])
+    assert not water._bindings.staging.has_work

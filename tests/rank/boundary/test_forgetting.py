@@ -1,0 +1,136 @@
+"""Nothing that the solver has shown outlives a change: neither its layouts, nor its functions' answers."""
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer import Field, Param, commands
+from livesteer.model.cluster import Cluster
+from livesteer.model.entries import FORMAT, Command, Script
+from livesteer.rank.checking.steering import CheckedSteering
+from livesteer.rank.log.opening import AttemptStart, LogSource
+from tests.commands.ranks import Ranks
+from tests.support.rank.boundary.quiet import run  # noqa: F401
+from tests.support.rank.replays import group, replay, set_knobs, write
+
+LEFT, WHOLE = (0, 0, 4, 4), (0, 0, 8, 4)
+KINDS = pytest.mark.parametrize("kind", [livesteer.Steering, CheckedSteering])
+
+
+class Swapping:
+    """Two patches, which a regrid swaps. Only `on_access` sets the layout."""
+
+    def __init__(self, steering):
+        self.steering, self.places, self.bed = steering, np.array([0, 1]), np.zeros((2, 4, 4))
+        self.water = steering.mesh("water", domain=WHOLE, cells=(8, 4), fields={"bed": Field(writable=True)})
+        self.water["bed"] = lambda: self.bed
+        self.water.command(self.swap)
+        self.water.command(self.fail)
+        self.water.request(lambda target: None, name="regrid", effects=("regrid",))
+        steering.parameters("knobs", gain=Param(0.0))
+        steering.react("regrid", self.swap)
+        steering.on_access(self.lay_out)
+
+    def swap(self, target=None):
+        self.places, self.bed = self.places[::-1], self.bed[::-1].copy()
+
+    def fail(self, target):
+        raise ValueError("no")
+
+    def lay_out(self):
+        lo = np.stack([4 * self.places, [0, 0]], 1)
+        self.water.set_layout([0, 0], lo, lo + 4)
+
+    def from_the_left(self):
+        return self.bed[self.places.argsort(), 0, 0].tolist()
+
+
+def three_steps(steering, propose=float):
+    for step in 1, 2, 3:
+        steering.end_step(step, float(step), propose, last=step == 3)
+
+
+@KINDS
+@pytest.mark.parametrize("propose", [float, None])
+@pytest.mark.parametrize("is_group", [False, True])
+@pytest.mark.parametrize("name", ["swap", "regrid"])
+@pytest.mark.parametrize(("format", "expected"), [(FORMAT, [5, 0]), (6, [0, 5])])
+def test_a_write_after_a_regrid_finds_its_patch(kind, propose, is_group, name, format, expected):
+    def solver(steering, rank):
+        model = Swapping(steering)
+        three_steps(steering, propose)
+        return model.from_the_left()
+
+    request = {"checked": True, "queued": True, "effects": ("regrid",)} if name == "regrid" else {}
+    sent = [Command("water#0", name, {}, format=format, **request), write("set", "bed", 5.0, LEFT, format)]
+    assert replay(solver, *([group(*sent)] if is_group else sent), kind=kind) == [expected]
+
+
+def test_a_failed_group_is_taken_back_though_the_layout_was_set_again():
+    models = []
+    ranks = Ranks(lambda steering, rank: models.append(Swapping(steering)) or models[0].water)
+    models[0].lay_out()
+    result = ranks.apply(write("set", "bed", 5.0, LEFT), set_knobs(gain=1.0), ranks.command("fail"))
+    assert (result.fate, result.undone, models[0].from_the_left()) == ("failed", True, [0, 0])
+
+
+@KINDS
+@pytest.mark.parametrize("last", [False, True])
+def test_the_layout_is_set_again_after_apply(run, kind, last, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("livesteer.rank.log.ending.Sealer.seal", lambda *_: None)  # There is no log.
+    run.cluster = Cluster("other", "", run.cluster.gateways, [], [], shm_dir=str(tmp_path))
+    opening = AttemptStart(Script("other"), None, 1, run.cluster)
+    model = Swapping(steering := kind(run, opening, LogSource(None, None), "n"))
+    steering.agree(1.0)
+    steering.apply(1, 1.0, last=last)
+    model.swap()
+    steering.publish(1, 1.0)
+    assert model.water.layout.lo[:, 0].tolist() == [4, 0]
+
+
+@pytest.mark.parametrize("propose", [float, None])
+@pytest.mark.parametrize("is_group", [False, True])
+def test_a_write_goes_to_the_array_that_a_set_has_chosen(propose, is_group):
+    def solver(steering, rank):
+        layers, knobs = np.zeros((2, 4, 8)), steering.parameters("knobs", layer=Param(0))
+        water = steering.mesh("water", domain=WHOLE, cells=(8, 4), fields={"salt": Field(writable=True)})
+        water.set_layout(0, (0, 0), (8, 4))
+        water["salt"] = lambda: layers[knobs["layer"]]
+        three_steps(steering, propose)
+        return layers[:, 0, 0].tolist()
+
+    sent = [write("set", "salt", 1.0, WHOLE), set_knobs(layer=1), write("set", "salt", 2.0, WHOLE)]
+    assert replay(solver, *([group(*sent)] if is_group else sent)) == [[1, 2]]
+
+
+@pytest.mark.parametrize("source", ["function", "on_access"])
+@pytest.mark.parametrize(("format", "depth"), [(FORMAT, 2), (6, 4)])
+def test_a_where_sees_the_writes_before_it(source, format, depth):
+    def solver(steering, rank):
+        bed, shown = np.full((4, 8), -1.0), np.zeros((4, 8))
+        water = steering.mesh("water", domain=WHOLE, cells=(8, 4), fields={"bed": Field(writable=True), "depth": ""})
+        water.set_layout(0, (0, 0), (8, 4))
+        water["bed"], water["depth"] = lambda: bed, lambda: -bed if source == "function" else shown
+        steering.on_access(lambda: np.negative(bed, out=shown))
+        specs.append(water.spec)
+        three_steps(steering, None)
+        return -bed[0, 0]
+
+    specs = []
+    replay(solver)
+    args, _ = commands.prepare(specs[0], "add", {"field": "bed", "value": -1.0, "where": "depth < 2"})
+    dredge = Command("water#0", "add", args, builtin=True, format=format)
+    assert replay(solver, group(dredge, dredge, dredge)) == [depth]
+
+
+def test_on_access_cannot_undo_a_set_that_the_solver_has_yet_to_hear_of():
+    def solver(steering, rank):
+        model, own = Swapping(steering), {"gain": 0.0}
+        knobs = steering._objects.own["knobs"]
+        steering.on_access(lambda: (model.lay_out(), knobs.__setitem__("gain", own["gain"])))
+        for step in 1, 2, 3:
+            if "gain" in steering.end_step(step, float(step), float, last=step == 3)[1]:
+                own["gain"] = knobs["gain"] + 1
+        return own["gain"], knobs["gain"]
+
+    assert replay(solver, set_knobs(gain=2.0, effects=("gain",)), write("set", "bed", 5.0, LEFT)) == [(3, 3)]
