@@ -16,7 +16,7 @@ from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
 from tests.support.jobs import Job, connect
 from tests.support.system.backup import start, start_roles
-from tests.support.system.names_after_a_restore import restored
+from tests.support.system.names_after_a_restore import POUR, http, restored
 from tests.system.support import PATIENT, PROBLEM, TIMEOUT_S
 
 NOTE = "=HYPERLINK(1) <b>[red]é\x1b[2J\n" + "é" * 4000
@@ -229,7 +229,9 @@ def test_a_schedule_that_a_restore_has_lost_is_listed_until_it_is_cancelled(site
     with restored(site, "step100") as it:
         it.job.leave(110)
         wait_until(it.new.schedules)
-        assert [(item.index, item.kind, item.user) for item in it.new.active()] == [(it.plan.index, "schedule", "")]
+        assert [(item.index, item.kind, item.user) for item in it.new.active()] == [
+            (it.plan.index, "schedule", "owner")
+        ]
         assert it.new.cancel(it.plan.index).wait().status == "applied"
         wait_until(lambda: not it.new.active())
 
@@ -243,3 +245,16 @@ def test_a_reply_that_shows_a_dropped_command_is_no_basis(site):
         assert it.new["water"].add("level", 1.0).index == 1
         with pytest.raises(livesteer.BadRequest, match="restored from a backup that lacks it"):
             it.new["water"].add("level", 1.0, based_on=Old)
+
+
+def test_a_basis_with_no_attempt_is_tested_against_all_writes_since_a_restore(site):
+    shell = ("livesteer", "command", "water", "add", "level", "1", "--no-wait", "--dir", site.folder, "--based-on")
+    with restored(site, "step5") as it:
+        assert it.new["water"].add("level", 1.0).index == 1
+        for basis in ("1", "1@200"):  # A reply from before the restore had these too.
+            code, said = site.call(*shell, basis)
+            assert code == 1 and "INDEX@STEP@ATTEMPT" in said
+        assert http(site, f"{POUR}?based_on=1@200", key="old")["code"] == "conflict"
+        assert "backup that lacks it" in http(site, f"{POUR}?based_on=1@200@1", key="older")["message"]
+        assert http(site, f"{POUR}?based_on=1@200@2", key="new")["index"] == 2
+        assert site.call(*shell, "2@200@2")[0] == 0

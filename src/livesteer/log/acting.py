@@ -33,10 +33,12 @@ from livesteer.model.entries import (
     SCHEDULE,
     Command,
     Outcome,
+    Progress,
     parts_done,
 )
 from livesteer.model.footprint import Write, box_round, eventual_writes, parameters_set_by
-from livesteer.model.monitors import not_for
+from livesteer.model.monitors import Monitors, not_for
+from livesteer.wire import codec
 
 SET = "set"
 _WRITES_KEPT = 64  # Of one parameter. A forcing comes back if a branch skips all the later writes, up to half so many.
@@ -80,6 +82,13 @@ class Deferred(Struct, frozen=True, array_like=True, gc=False):
         step, time = args.get("at_step", math.inf), args.get("at_time", _end_of_series(args))
         return cls(index, command.name, command.user, tuple(writes), command.holds, step, time, args.get("name", ""))
 
+    def with_one_box_each(self) -> Deferred:
+        """For each field, the box round all of its writes."""
+        boxes: dict[tuple[str, str | None], list[Any]] = {}
+        for it in self.writes:
+            boxes.setdefault(it[:2], []).append(it.box)
+        return replace(self, writes=tuple([Write(*at, box_round(it) if all(it) else None) for at, it in boxes.items()]))
+
     def is_over_at(self, step: float, time: float) -> bool:
         return step >= self.step or time >= self.time
 
@@ -91,6 +100,25 @@ class Dropped(Struct, frozen=True, array_like=True, gc=False):
     step: int  # at this step at the latest.
     user: str
     write: Write  # Its box goes round all of theirs.
+
+
+class InForce(Struct, frozen=True, array_like=True):
+    """What a checkpoint says is still acting, for a restored log that lacks some of its commands. A stored format."""
+
+    step: int
+    deferred: list[Deferred]
+
+    @classmethod
+    def of(cls, progress: Progress) -> InForce:
+        monitors = codec.decoder(Monitors).decode(progress.orders) if progress.orders else Monitors()
+        commands = progress.schedules | {it.index: it.command for it in monitors.of(ALARM) if it.command.parts}
+        for index, plan in progress.plans.items():
+            if plan.times:
+                until = memoryview(plan.times).cast("d")[-1]
+                commands[index] = Command("", FOLLOW, {"until": until}, plan.user, parts=(plan.command,))
+        deferred = [Deferred.of(*it) for it in sorted(commands.items())]
+        fits_a_record = sum([len(it.writes) for it in deferred]) <= BACKLOG_MAX
+        return cls(progress.step, deferred if fits_a_record else [it.with_one_box_each() for it in deferred])
 
 
 class Acting(Struct):
@@ -124,6 +152,33 @@ class Acting(Struct):
                 self._drop_old_writes(subject, amend)
         if amend and len(self.awaited) > _AWAITED_MAX:
             self._drop_old_schedules(amend)
+
+    def take_up(self, now: InForce) -> None:
+        """Ends the forcings and alarms that the lost commands have ended, and lists what they have begun."""
+        known, forced = {it.index: it for it in self.deferred}, {}
+        for it in now.deferred:
+            user = known.get(it.index, it).user  # A checkpoint from before format 7 lacks a forcing's.
+            parameters = [(write.key, write.name or "") for write in it.writes if write.box is None]
+            if it.kind == FOLLOW:
+                forced[parameters[0]] = Move(
+                    it.index, FOLLOW, user, parameters[0], it.time, Outcome(it.index, now.step)
+                )
+                self.moves[CANCEL, str(it.index)] = (forced[parameters[0]],)
+            elif it.kind == ALARM:
+                self.moves[ALARM, str(it.index)] = (Move(it.index, ALARM, user, outcome=Outcome(it.index, now.step)),)
+            elif it.index not in known:
+                self.awaited[it.index] = [*dict.fromkeys(parameters), (CANCEL, str(it.index))]
+                for subject in self.awaited[it.index]:
+                    self.moves[subject] = (*self.moves.get(subject, ()), Move(it.index, SCHEDULE, user))
+        self.deferred += tuple([it for it in now.deferred if it.index not in known])
+
+        lost, alive = Outcome(0, now.step + 1), {str(it.index) for it in now.deferred}
+        for subject in dict.fromkeys([*self.moves, *forced]):
+            moves = self.moves.get(subject, ())
+            if forcing := forced.get(subject):
+                self.moves[subject] = (*[it for it in moves if it.index != forcing.index], forcing)
+            elif subject[0] != CANCEL and not (subject[0] == ALARM and subject[1] in alive):
+                self.moves[subject] = (*moves, Move(0, FORGET if subject[0] == ALARM else SET, "", outcome=lost))
 
     def note(self, outcomes: Iterable[Outcome]) -> None:
         """Takes in the outcomes of entries and of actions. What runs out of turn has both, and its action is first."""

@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.log.acting import InForce
 from livesteer.model.cluster import Topology
 from livesteer.model.entries import (
     FORMAT,
@@ -169,6 +170,7 @@ class Gap(Struct, frozen=True, array_like=True):
     head: int  # the entries up to this one
     hash: bytes  # which that one had
     saved: int  # the outcomes up to this one
+    in_force: InForce | None = None  # Formats before 7 don't say.
 
 
 class Record(Struct, frozen=True, array_like=True):

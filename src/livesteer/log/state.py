@@ -182,6 +182,8 @@ class State(Struct):
             self.acted_step = _latest(self.actions.values())
         self.acted_step = max(self.acted_step, _latest(record.actions))
         self.kinds.update(record.kinds)
+        if record.gap and record.gap.in_force:
+            self.acting.take_up(record.gap.in_force)
         for entry in entries:
             self.acting.add(entry.index, entry.body, self.outcome_of)
         if self.acting.awaited:
