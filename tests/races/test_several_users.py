@@ -17,7 +17,6 @@ from livesteer.model.entries import Command
 from livesteer.model.monitors import Monitor, Monitors
 from tests.races.support import restart_ranks
 from tests.simulator.toy import PATCHES
-from tests.support import unmet
 from tests.support.races.resumes import resume_to
 from tests.support.races.schedules import Timed, actions, done, run_to
 
@@ -624,7 +623,6 @@ def test_a_failed_group_ends_a_forcing_only_if_it_came_to_its_set(boot, place_of
         assert (active(ann), conflict(ann, opening(1))) == ([("follow", "opening", "bob")], [1])
 
 
-@unmet("bug 1752: the ranks don't test forcings yet")
 @pytest.mark.parametrize(
     "send",
     [

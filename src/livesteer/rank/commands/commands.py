@@ -752,6 +752,7 @@ class Commands:
                 entry.index in self.payloads.skipped
                 or command.at_step is not None
                 or not self._applier.may_try(command)
+                or (command.spares and self._plans.in_the_way(command))
             ):
                 break
             if self._attempt > 1 and not (repeats.steps or self._is_past(repeats.held_until(entry))):
@@ -823,6 +824,9 @@ class Commands:
             self._outcomes.diverge(f"the command log {unknown_kind(command.kinds)}")
         elif command.precedes and not self._repeats.binds(saved) and (late := self._refuse_if_late(index, command)):
             result = late
+        elif command.spares and not self._repeats.binds(saved) and (why := self._plans.in_the_way(command)):
+            self.payloads.take(index, command.uploads)
+            result = refusal(Cause.SCHEDULE, why)
         elif not command.key and command.name == SCHEDULE:
             result = self._schedule(index, command, saved)
         elif not command.key and command.name == FOLLOW:
@@ -994,7 +998,9 @@ class Commands:
         uploaded = zip([it.param for it in command.uploads], self.payloads.take(index, command.uploads), strict=True)
         columns = command.args | dict(uploaded)
         first = replace(command.parts[0], format=command.format)
-        plan = Plan(first, np.asarray(columns["times"]).tobytes(), np.asarray(columns["values"]).tobytes())
+        plan = Plan(
+            first, np.asarray(columns["times"]).tobytes(), np.asarray(columns["values"]).tobytes(), command.user
+        )
         self._plans_step = self.timeline.step
         if (time := self._plans.times.least((None, self._given_time))[1]) is None:
             return refusal(Cause.SCHEDULE, NEEDS_TIME)

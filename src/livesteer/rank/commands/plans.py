@@ -19,7 +19,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.compat.rules import rules_of
-from livesteer.model.entries import PLAN_POINTS_MAX, RAN, Cause, Command, Plan
+from livesteer.model.entries import PLAN_POINTS_MAX, RAN, Command, Plan, parts_done
+from livesteer.model.footprint import forced_by, is_among
 from livesteer.model.spec import name_in
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.collectives.model_times import ModelTimes, Times
@@ -76,6 +77,13 @@ class Plans:
             return f"a run follows {RUNNING_MAX} series at most, of {POINTS_MAX} points in all; cancel one first"
         return ""
 
+    def in_the_way(self, command: Command) -> str:
+        """Why a command must be rejected, if another user's series is running where it would write."""
+        for index, it in self.running.items():
+            if it.user not in ("", command.user) and is_among(it.place, command.spares):
+                return forced_by(it.user, it.place, index)
+        return ""
+
     def may_cause(self, effects: Container[str]) -> bool:
         return any([it in effects for plan in self.running.values() for it in ("applied", *plan.command.effects)])
 
@@ -96,7 +104,7 @@ class Plans:
         """End the plans of the parameters that a command has set."""
         parts = command.parts or (command,)
         if result.fate == "failed":
-            parts = () if result.undone else parts[: (result.part or 1) - (result.cause is not Cause.REACTION)]
+            parts = parts[: parts_done(result.cause, result.part, result.undone)]
         for part in parts if result.fate in RAN else ():
             if part.builtin:
                 self._end_those_of(part)
@@ -155,6 +163,8 @@ class Plans:
         value = value_at(plan, time) if time == time else before
         has_stood = value == before and index not in self.unsettled
         is_over = time >= _end_of(plan)
+        if is_over and not self.are_apart:  # All ranks have this time, and a reply of this step shows the last value.
+            plan.user = ""
         if is_over and (has_stood or not rules_of(plan.command.format).series_hold_last_value):
             plan.times = plan.values = b""
             del self.running[index]
