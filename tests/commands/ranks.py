@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Barrier
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 import livesteer
 from livesteer import commands
@@ -12,6 +12,7 @@ from livesteer.commands import reach
 from livesteer.compat.rules import rules_of
 from livesteer.model.entries import FORMAT, GROUP, Command
 from livesteer.wire import codec
+from livesteer.wire.receipts import ENTRIES, Receipt
 from tests.views.meshes import carried
 
 
@@ -59,6 +60,21 @@ class Ranks:
 
     def apply(self, *parts, rules=FORMAT):
         """One command, or several as a group. Returns the result that all ranks agree on, with their shortfalls."""
+        results = self._results(parts, rules)
+        shortfalls = [it.shortfall for it in results if it.shortfall]
+        return replace(results[0], shortfall=sum(shortfalls, None) if shortfalls else None)
+
+    def outcome(self, *parts, rules=FORMAT):
+        """The same, as a gateway makes it of all ranks' receipts."""
+        return self.receipt(*parts, rules=rules).outcome(whole=True)
+
+    def receipt(self, *parts, rules=FORMAT):
+        total, *others = [Receipt(ENTRIES, 1, 1, 0, 1, None, *astuple(it)) for it in self._results(parts, rules)]
+        for it in others:
+            total.absorb(it)
+        return total
+
+    def _results(self, parts, rules):
         body = codec.encode(Command("", GROUP, {}, parts=parts) if len(parts) > 1 else parts[0])
 
         def run(rank):
@@ -71,8 +87,7 @@ class Ranks:
 
         results = self._each(run)
         assert len({(it.fate, it.decided, it.changed) for it in results}) == 1
-        shortfalls = [it.shortfall for it in results if it.shortfall]
-        return replace(results[0], shortfall=sum(shortfalls, None) if shortfalls else None)
+        return results
 
     def _each(self, function):
         def guarded(rank):

@@ -57,6 +57,16 @@ class PatchCells:
         """For each patch and each axis, x first: the first cell and the end, counted across the whole level."""
         return (self._layout.lo[self.patches][:, :, None] + np.reshape(self._cut[1:], (-1, 2))).tolist()
 
+    def patch_ends(self) -> np.ndarray:
+        return self._layout.hi[self.patches]
+
+    def volumes(self) -> Any:
+        """Those of its cells, or their areas in 2-D. It is one number if they are all alike."""
+        if self._grid.is_regular:
+            return math.prod(self._grid.by_level[self.level][1])
+        edges = partial(self._grid.edges, self.level)
+        return math.prod([edges(axis, it + 1) - edges(axis, it) for axis, it in enumerate(self.indices())])
+
     def centres(self) -> list[np.ndarray]:
         """The cells' x, y and perhaps z, each of which broadcasts to (patches, [z,] y, x)."""
         return [self._grid.centres(self.level, axis, it) for axis, it in enumerate(self.indices())]

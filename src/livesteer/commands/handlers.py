@@ -14,13 +14,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer.commands import swept
+from livesteer.commands import edge_losses, swept
 from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, may_share_memory, overlapping
+from livesteer.commands.cut_cells import CutCells
 from livesteer.commands.outlines import Crossed, Outline, touched
 from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, MIN, SAMPLE, Stretched
 from livesteer.commands.saved import SavedPatches, Taken
-from livesteer.commands.values import ADD, CHANGES, SET, Target, Write, adds_plainly, put
+from livesteer.commands.values import ADD, CHANGES, SET, Target, Write, adds_plainly, may_round, put
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout
 from livesteer.model.region import Line, Region
@@ -55,6 +56,13 @@ class Staged(NamedTuple):
 UNTOUCHED = Staged(0, None, lambda: None)
 
 
+def _untouched(write: Write) -> Staged:
+    """A rank that has no cell in the region may have some on its edge."""
+    if write.shortfall or write.tally:
+        return UNTOUCHED._replace(shortfall=write.shortfall, tally=write.tally)
+    return UNTOUCHED
+
+
 def write_cells(
     target: Target,
     field: str,
@@ -75,7 +83,7 @@ def _stage_cells(
 ) -> Staged:
     """`values` gives a block's, and may narrow its mask. A block that is left with no cell still counts as a piece."""
     if not found:
-        return UNTOUCHED._replace(shortfall=write.shortfall) if write.shortfall else UNTOUCHED
+        return _untouched(write)
     target, field, change = write.target, write.field, CHANGES[write.how]
     rows = np.array([row for block in found for row in block.rows])
     if not announced:
@@ -91,7 +99,7 @@ def _stage_cells(
             block.within(target.spec.ghosts_of(field))
         own = values(block)
         if write.how != SET:
-            write.foresee(cells := block.read(present(field)), own, block.mask)
+            write.foresee(cells := block.read(present(field)), own, block.mask, block.volumes)
         if sums_first:
             change(write.declared, cells := cells.copy(), own, True)
         new.append(cells if sums_first else own)
@@ -107,7 +115,7 @@ def _stage_cells(
             change(write.declared, cells, own, block.mask)
             block.write(storage, cells)
 
-    return Staged(len(rows), write.shortfall, commit, rows, lambda: found)
+    return Staged(len(rows), write.shortfall, commit, rows, lambda: found, write.tally)
 
 
 def _sums_first(write: Write) -> bool:
@@ -145,17 +153,26 @@ def _stage_number(write: Write, value: float, region: Region) -> Staged:
         rows = layout.row.take(np.frombuffer(inside, np.int64)[::CUT_WORDS])
         target.announce(field, rows)
         box = swept.Swept(rows, inside, spec.ghosts_of(field), dtype)
-        if write.how == SET or (
-            not (_sums_first(write) and may_share_memory(target.array(field), rows))
-            and adds_plainly(write.declared, dtype, *box.sweep(target.array(field), swept.READ), value)
-        ):
+        if write.how == SET or _adds_in_a_sweep(write, box, value):
 
             def commit() -> None:
                 box.sweep(target.edit(field, rows, announced=True), _ACTIONS[write.how], value)
 
-            return Staged(len(rows), None, commit, rows, lambda: [box])
+            return Staged(len(rows), None, commit, rows, lambda: [box], write.tally)
     found = _find(write, region, touched if isinstance(region, Line) else blocks)
     return _stage_cells(write, found, lambda block: value, announced=dtype is not None)
+
+
+def _adds_in_a_sweep(write: Write, box: swept.Swept, value: float) -> bool:
+    """Whether the kernel can do it. If so, this counts what its sums will round."""
+    storage = write.target.array(write.field)
+    if _sums_first(write) and may_share_memory(storage, box.rows):
+        return False
+    least, most = box.sweep(storage, swept.READ)
+    is_plain = adds_plainly(write.declared, box.dtype, least, most, value)
+    if is_plain and may_round(box.dtype, least, most, value):
+        write.count_rounding(box.read(storage), value)
+    return is_plain
 
 
 def _stage_array(
@@ -197,9 +214,11 @@ def _stage_array(
         asked = array if is_whole else Stretched(grid, values, box, radians, grid.box(region.bounds))
         for block in () if asked.covers_domain else asked.lay_over(_find(write, region, overlapping)):
             write.fall_short(asked.straddled(block, region))
+        write.count(edge_losses.of_box(write, _find, grid, asked, region, radians))
     elif is_checked:
         corners, walls = np.reshape(box, (2, 3)), np.array([grid.low, grid.high])
         write.fall_short(InPolygon(values, corners, region, walls).straddled(grid, target.layout))
+        write.count(edge_losses.of_polygon(write, _find, grid, values, corners, region, radians))
     return _stage_cells(write, array.lay_over(found), partial(array.reduce, method=resample))
 
 
@@ -227,12 +246,16 @@ def _stage_known(write: Write, found: list[PatchCells], take: Callable[[PatchCel
 def _stage_extremes(write: Write, region: Region, array: Stretched, method: str, fills_region: bool) -> Staged:
     """A dike must reach every cell that it touches, so this writes to every cell that the region overlaps."""
     present = cache(write.target.array)
-    crossed: dict[int, Crossed] = {}  # by level
+    cut: dict[int, Crossed] = {}  # By level, these cells are only partly in the region.
 
     def reached(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stagger: int) -> list[PatchCells]:
         found, grid = overlapping(spec, layout, Region(region.bounds), True, stagger), grid_of(spec).staggered(stagger)
+        outline, crossed = Outline(region), {}
         for level in {it.level for it in found}:
-            crossed[level] = Crossed(Outline(region), grid, [it for it in found if it.level == level])
+            cut[level] = crossed[level] = own = Crossed(outline, grid, [it for it in found if it.level == level])
+            if len(outline.bounds) > 1 and write.target.rules.unites_polygons:
+                lows, highs = own.boxes()
+                cut[level] = own.among(CutCells.of_boxes(lows, highs, outline).has_part(inside=False))
         for block in found:
             x, y, *z = block.centres()
             is_reached = crossed[block.level].of(block, False) | region.contains(x, y)
@@ -241,7 +264,7 @@ def _stage_extremes(write: Write, region: Region, array: Stretched, method: str,
 
     def values(block: PatchCells) -> np.ndarray:
         coverage, cells = array.coverage(block), block.read(present(write.field))
-        is_partly = (coverage < 1) | (crossed[block.level].of(block, True) if crossed else False)
+        is_partly = (coverage < 1) | (cut[block.level].of(block, True) if cut else False)
         block.mask = block.mask & (coverage > 0)
         return write.competed(EXTREMES[method], cells, array.reduce(block, method), is_partly)
 
@@ -254,13 +277,15 @@ def check_components(field: str, values: Any, stored: np.ndarray) -> None:
         raise ValueError(f"values has the shape {values.shape[1:]} for each point, and {field} has {stored.shape[1:]}")
 
 
-def stage_rows(write: Write, rows: np.ndarray, is_owned: np.ndarray, values: Any) -> Staged:
+def stage_rows(
+    write: Write, rows: np.ndarray, is_owned: np.ndarray, values: Any, areas: Callable[[], Any] = lambda: 1.0
+) -> Staged:
     """`values` is a number, an array with an item for each of `rows`, or a function of their old values that gives one.
 
     Ghost rows are written too, so that they go on agreeing with their owners, but only owned ones count.
     """
     if not len(rows):
-        return UNTOUCHED._replace(shortfall=write.shortfall) if write.shortfall else UNTOUCHED
+        return _untouched(write)
     target, field = write.target, write.field
     target.announce(field, rows)
     stored, allowed = target.array(field), write.allowed(lambda name: target.array(name)[rows])
@@ -277,8 +302,8 @@ def stage_rows(write: Write, rows: np.ndarray, is_owned: np.ndarray, values: Any
         target.edit(field, rows, announced=True)[rows] = new
 
     if write.how != SET:
-        write.foresee(stored[rows].T, values, allowed & is_owned)
-    return Staged(int(is_owned.sum()), write.shortfall, commit, rows)
+        write.foresee(stored[rows].T, values, allowed & is_owned, areas)
+    return Staged(int(is_owned.sum()), write.shortfall, commit, rows, tally=write.tally)
 
 
 def write_points(

@@ -9,6 +9,7 @@ which rank has a cell.
 from __future__ import annotations
 
 from collections.abc import Iterator
+from copy import copy
 from functools import cached_property
 
 import numpy as np
@@ -28,6 +29,7 @@ _CUT_CELLS, _CUT_WIDTHS = 3, 6
 _MARGIN_CELLS = 8  # beyond a region's or a rank's own, among which gaps are sought
 _SMALL_CELLS = 2  # A shape that is only so many cells across is one place, and has no length to leave a hole in.
 _PAIRS_AT_ONCE = 1 << 14
+_AROUND = 0.625  # A side is near a patch if it comes within this share of the patch's size of its middle.
 
 
 class Outline:
@@ -162,26 +164,47 @@ class Crossed:
     @np.errstate(all="ignore")
     def __init__(self, outline: Outline, grid: Grid, blocks: list[PatchCells]) -> None:
         spans, shrunk = np.concatenate([it.spans() for it in blocks]), []
-        self._first, end = spans[..., 0].min(0), spans[..., 1].max(0)
-        for axis in range(grid.dim):
-            edges = grid.edges(blocks[0].level, axis, np.arange(self._first[axis], end[axis] + 1))
-            margins = np.diff(edges) * (1 - _SHRUNK) / 2
+        # Only the columns, rows and layers that exist are numbered. A deep mesh has far more between its patches.
+        self._indices = [np.unique(ranges(*np.unique(spans[:, axis], axis=0).T)[1]) for axis in range(grid.dim)]
+        self._edges = [
+            [grid.edges(blocks[0].level, at, it + end) for end in (0, 1)] for at, it in enumerate(self._indices)
+        ]
+        for axis, (lows, highs) in enumerate(self._edges):
+            margins = (highs - lows) * (1 - _SHRUNK) / 2
             if isinstance(outline.region, Line):
-                margins = np.diff(edges) * (1 - _GROWN) - grid.slack[axis]
-            shrunk.append((edges[:-1] + margins, edges[1:] - margins))
+                margins = (highs - lows) * (1 - _GROWN) - grid.slack[axis]
+            shrunk.append((lows + margins, highs - margins))
         ((lefts, rights), (bottoms, tops), *layers), bounds = shrunk, outline.region.bounds
-        sides, rows = ranges(tops.searchsorted(outline.lows[:, 1], "right"), bottoms.searchsorted(outline.highs[:, 1]))
-        (x, y), (dx, dy) = outline.starts[sides].T, (outline.ends - outline.starts)[sides].T
+
+        # Each side is followed row by row, through each patch that it comes near.
+        across, up = [self._indices[axis].searchsorted(spans[:, axis].T) for axis in (0, 1)]
+        low, high = np.array([[lefts[across[0]], bottoms[up[0]]], [rights[across[1] - 1], tops[up[1] - 1]]])
+        patches, sides = outline.crossing((low + high).T / 2, (high - low).T * _AROUND)
+        within = tops.searchsorted(outline.lows[sides, 1], "right"), bottoms.searchsorted(outline.highs[sides, 1])
+        pairs, rows = ranges(*np.clip(within, *up[:, patches]))
+        (x, y), (dx, dy) = outline.starts[sides[pairs]].T, (outline.ends - outline.starts)[sides[pairs]].T
         enters, leaves = np.sort(x + dx * ((np.array([bottoms[rows], tops[rows]]) - y) / dy).clip(0, 1), 0)
-        own, columns = ranges(rights.searchsorted(enters, "right"), lefts.searchsorted(leaves))
+        within = rights.searchsorted(enters, "right"), lefts.searchsorted(leaves)
+        own, columns = ranges(*np.clip(within, *across[:, patches[pairs]]))
         self._width = len(lefts)
         self._numbers = np.append(np.unique(rows[own] * self._width + columns), len(tops) * self._width)
         # Which layers the region holds only in part, if it has a floor and a ceiling.
         self._layers = (layers[0][0] < bounds[2]) | (layers[0][1] > bounds[5]) if len(bounds) == 6 else None
 
+    def boxes(self) -> np.ndarray:
+        """The low corners of the cells, seen from above, and then the high ones."""
+        places = np.divmod(self._numbers[:-1], self._width)[::-1]
+        return np.array([[it[at] for it in self._edges[axis]] for axis, at in enumerate(places)]).transpose(1, 2, 0)
+
+    def among(self, flags: np.ndarray) -> Crossed:
+        """There is a flag for each of its `boxes`."""
+        fewer = copy(self)
+        fewer._numbers = self._numbers[np.append(flags, True)]
+        return fewer
+
     def of(self, block: PatchCells, with_layers: bool) -> np.ndarray:
         """Flags that broadcast to the block's cells."""
-        x, y, *z = [it - first for it, first in zip(block.indices(), self._first, strict=True)]
+        x, y, *z = map(np.searchsorted, self._indices, block.indices())
         numbers = y * self._width + x
         found = self._numbers[self._numbers.searchsorted(numbers)] == numbers
         return found | self._layers[z[0]] if with_layers and self._layers is not None else found
@@ -203,8 +226,8 @@ def patches_near(
             yield level, own
 
 
-def touched(spec: ObjectSpec, layout: Layout, line: Line, stacked: bool, stagger: int) -> list[PatchCells]:
-    """The cells of each level that a line touches, if only at an edge or a corner."""
+def touched(spec: ObjectSpec, layout: Layout, line: Region, stacked: bool, stagger: int) -> list[PatchCells]:
+    """The cells of each level that a line touches, if only at an edge or a corner, or that an outline crosses."""
     grid, outline, found = grid_of(spec), Outline(line), []
     spare = np.array([grid.thinnest(0), grid.thinnest(1)]) / 4
     box = Region(tuple((np.reshape(line.bounds, (2, 2)) + np.outer((-1, 1), spare)).ravel().tolist()))

@@ -8,11 +8,11 @@ from __future__ import annotations
 
 import numpy as np
 
-from livesteer.commands.resampling import NOTABLE, elements_at
+from livesteer.commands.resampling import elements_at
 from livesteer.model.grid import Grid
 from livesteer.model.parts import Layout
 from livesteer.model.region import EDGE_SIGN, EDGE_SLOPE, EDGE_X0, EDGE_Y0, EDGE_Y1, Region
-from livesteer.model.shortfall import Shortfall
+from livesteer.model.shortfall import NOTABLE, Shortfall
 
 _SLAB_ELEMENTS = 1 << 20  # This bounds the temporary arrays.
 

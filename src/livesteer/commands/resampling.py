@@ -6,7 +6,7 @@ A cell's result depends only on its own edges, so it is the same, to the last bi
 from __future__ import annotations
 
 import math
-from functools import cached_property, partial, reduce
+from functools import cached_property, reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +17,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import WHOLE_END
 from livesteer.model.grid import Grid
 from livesteer.model.region import Region
-from livesteer.model.shortfall import Shortfall
+from livesteer.model.shortfall import NOTABLE, Shortfall
 
 MEAN, SURFACE, MAX, MIN, SAMPLE = METHODS = ("mean", "surface", "max", "min", "sample")
 CELLS = "cells"  # No resampling: the array has one element for each value of the mesh in the box.
@@ -27,7 +27,6 @@ _WITHIN = "within"  # This method is the mean, with zeros beyond the array's end
 _KERNELS = {MEAN: 0, SURFACE: 0, MAX: 1, MIN: 2, _WITHIN: 3}  # as native/resampling.c numbers them
 _SLAB_ELEMENTS = 1 << 20  # This bounds the temporary arrays.
 _SLIVER = 1e-6  # An overlap of less than this share of a cell and of an element is rounding.
-NOTABLE = 0.01  # An edge is reported if it misplaces this share of the array's integral.
 
 
 def elements_at(at: np.ndarray, low: float, high: float, size: int, forgives_rounding: bool = True) -> np.ndarray:
@@ -80,7 +79,7 @@ class Stretched:
 
     `radians` is the size of the unit of y, if y is a latitude, and otherwise 0.
     With a `part`, which is a box too, it counts as ending there when its integral is checked.
-    Call `lay_over` before `reduce`, `coverage` or `straddled`.
+    Call `lay_over` before `reduce`, `coverage`, `on_edge` or `straddled`.
     """
 
     def __init__(
@@ -172,22 +171,31 @@ class Stretched:
         """Whether the box takes all of the array that is over the domain, and so selects no part of it."""
         return bool((self._clipped(self._grid.box(box.bounds)) == self._clipped(self._box)).all())
 
+    @property
+    def follows_cells(self) -> bool:
+        """Whether its sides are the domain's, or lie exactly between cells of every level."""
+        own = self._clipped(self._part or self._box)
+        return self.covers_domain or (not self._grid.stagger and bool((self._moved(0) == own).all()))
+
     @np.errstate(all="ignore")
+    def on_edge(self, block: PatchCells, box: Region) -> tuple[np.ndarray, np.ndarray, np.ndarray] | None:
+        """The array's integral in each cell, the one that the cell gets, and whether the edge makes those differ."""
+        if (coverage := self.coverage(block)).min() == 1:
+            return None
+        asked, got = self.reduce(block, _WITHIN), self.reduce(block, MEAN) * box.contains(*block.centres())
+        volumes = block.volumes()
+        return asked * volumes, got * volumes, (asked != got) & (coverage < 1)
+
     def straddled(self, block: PatchCells, box: Region) -> Shortfall | None:
         """Reports the cells on the array's edge that get another integral than the array has in them.
 
         No rank sees the whole edge, so they are reported if cells of their size would misplace a notable share along
         all of it. That depends on no placement, and finer cells elsewhere only follow the edge more closely.
         """
-        if (coverage := self.coverage(block)).min() == 1 or not self._misplaces(block.level):
+        if not self._misplaces(block.level) or not (edge := self.on_edge(block, box)) or not edge[2].any():
             return None
-        asked, got = self.reduce(block, _WITHIN), self.reduce(block, MEAN) * box.contains(*block.centres())
-        if not (off := (asked != got) & (coverage < 1)).any():
-            return None
-        edges = partial(self._grid.edges, block.level)
-        areas = math.prod([edges(axis, it + 1) - edges(axis, it) for axis, it in enumerate(block.indices())])
-        totals = float((asked * areas)[off].sum()), float((got * areas)[off].sum())
-        return Shortfall(straddling=int(off.sum()), asked=totals[0], changed=totals[1])
+        asked, got, off = edge
+        return Shortfall(straddling=int(off.sum()), asked=float(asked[off].sum()), changed=float(got[off].sum()))
 
     @cached_property
     def _element(self) -> list[float]:
@@ -198,21 +206,26 @@ class Stretched:
         """The two corners of its part that is within the domain."""
         return np.reshape(box, (2, 3))[:, : self._grid.dim].clip(self._grid.low, self._grid.high)
 
+    def _moved(self, level: int) -> np.ndarray:
+        """Its two corners, at the nearest edges of a level's cells."""
+        grid, moved = self._grid, self._clipped(self._part or self._box) * 1.0
+        for (side, axis), at in np.ndenumerate(moved):
+            moved[side, axis] = grid.edges(level, axis, grid.first_from(level, axis, at))
+        return moved
+
+    @np.errstate(all="ignore")
     def _misplaces(self, level: int) -> bool:
         """Whether moving the array's sides to the nearest edges of this level's cells drops or adds a notable share."""
         if level not in self._misplacing:
-            grid = self._grid
-            own = self._clipped(self._part or self._box)
-            moved = np.empty_like(own)
-            for (side, axis), at in np.ndenumerate(own):
-                moved[side, axis] = grid.edges(level, axis, grid.first_from(level, axis, at))
+            own, moved = self._clipped(self._part or self._box), self._moved(level)
             common = np.array([np.maximum(own[0], moved[0]), np.minimum(own[1], moved[1])])
             misplaced = self._beyond(own, common) + self._beyond(moved, common)
-            self._misplacing[level] = misplaced > NOTABLE * self._asked
+            self._misplacing[level] = misplaced > 0 and misplaced > NOTABLE * self.magnitude
         return self._misplacing[level]
 
     @cached_property
-    def _asked(self) -> float:
+    def magnitude(self) -> float:
+        """The integral of its absolute values."""
         return magnitude(self._values, np.reshape(self._box, (2, 3)), self._clipped(self._part or self._box))
 
     def _beyond(self, outer: np.ndarray, inner: np.ndarray) -> float:

@@ -23,6 +23,18 @@ from livesteer.model.staggering import extras
 Taken = tuple[np.ndarray, np.ndarray]  # some cells' values, and which of those are known
 
 
+def checked_sizes(grid: Grid, table: np.ndarray, count: int) -> np.ndarray:
+    """How many values each row of `patches` has. Raises BadRequest unless they fit the mesh, and add up to `count`."""
+    level, lo, hi = table[:, 0], table[:, 1 : 1 + grid.dim], table[:, 1 + grid.dim :]
+    is_on_mesh = table.min() >= 0 and level.max() < len(grid.scales) and (lo < hi).all()
+    if not is_on_mesh or (hi > grid.counts // grid.scales[level.astype(np.int64)]).any():
+        raise BadRequest("patches has a row that is no box of this mesh")
+    sizes = (hi + extras(grid.stagger, grid.dim) - lo).prod(1, dtype=np.float64)
+    if sizes.sum() != count:
+        raise BadRequest(f"patches have {sizes.sum():.0f} cells in all, and there are {count} values")
+    return sizes
+
+
 class SavedPatches:
     """`table` has a row of level, lo and hi for each patch. `values` and `known` have their cells end to end.
 
@@ -45,14 +57,8 @@ class SavedPatches:
         self._table = table = table.astype(np.int64, copy=False)
         self._own = np.column_stack([layout.level, layout.lo, layout.hi])
         self._level, self._lo, hi = table[:, 0], table[:, 1 : 1 + grid.dim], table[:, 1 + grid.dim :]
-        is_on_mesh = table.min() >= 0 and self._level.max() < len(grid.scales) and (self._lo < hi).all()
-        if not is_on_mesh or (hi > grid.counts // grid.scales[self._level]).any():
-            raise BadRequest("patches has a row that is no box of this mesh")
+        self._starts = np.append(0, checked_sizes(grid, table, values.size).cumsum()).astype(np.int64)
         self._end = hi + extras(grid.stagger, grid.dim)
-        sizes = (self._end - self._lo).prod(1, dtype=np.float64)
-        if sizes.sum() != values.size:
-            raise BadRequest(f"patches have {sizes.sum():.0f} cells in all, and there are {values.size} values")
-        self._starts = np.append(0, sizes.cumsum()).astype(np.int64)
         self._values = values.reshape(-1)
         self._known = np.broadcast_to(True, values.size) if known is None else known.reshape(-1)
         finer = table if finer is None else finer.reshape(-1, table.shape[1])

@@ -11,13 +11,15 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livesteer import _native
+from livesteer.commands.cut_cells import CutCells
+from livesteer.commands.edge_losses import in_cut_cells, tally_of
 from livesteer.commands.handlers import Staged, stage_rows
 from livesteer.commands.outlines import Outline
 from livesteer.commands.polygons import InPolygon
-from livesteer.commands.resampling import EXTREMES, MAX, MEAN, MIN, NOTABLE, SAMPLE, elements_at, magnitude
+from livesteer.commands.resampling import EXTREMES, MAX, MEAN, MIN, SAMPLE, elements_at, magnitude
 from livesteer.commands.values import SET, Target, Write
 from livesteer.model.region import Region
-from livesteer.model.shortfall import Shortfall
+from livesteer.model.shortfall import NOTABLE, Shortfall, Tally
 from livesteer.model.topology import Topology, matches
 
 _SAMPLES = 12  # along each side of a cell that a polygon's edge runs through
@@ -29,8 +31,10 @@ def _is_on_vertices(target: Target, field: str) -> bool:
 
 
 def _stage(write: Write, rows: np.ndarray, values: Any) -> Staged:
-    owned = write.target.topology.owned[_is_on_vertices(write.target, write.field)]
-    return stage_rows(write, rows, owned[rows], values)
+    topology, on_vertices = write.target.topology, _is_on_vertices(write.target, write.field)
+    return stage_rows(
+        write, rows, topology.owned[on_vertices][rows], values, lambda: topology.weights(on_vertices)[rows]
+    )
 
 
 def rows_at(target: Target, field: str, at: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -76,6 +80,7 @@ def write_values(
             write.fall_short(_across_polygon(topology, array, region, walls))
         elif (np.reshape(region.bounds, (2, 2)).clip(*walls) != walls).any():
             write.fall_short(_straddled(topology, array, region, walls))
+        write.count(_lost_at_edge(topology, array, region, walls))
     return _stage(write, rows, array.over(topology, rows, resample).values)
 
 
@@ -87,6 +92,31 @@ def _near(topology: Topology, outline: Outline, scale: int) -> tuple[np.ndarray,
     rows = rows[rows < len(topology.connectivity)]
     own, sides = outline.crossing(topology.positions(False)[rows], scale * runs.radii[rows // runs.size])
     return rows[own], sides
+
+
+def _cut(topology: Topology, outline: Outline, rows: np.ndarray, sides: np.ndarray) -> tuple[np.ndarray, CutCells]:
+    """Takes cells that are each paired with a side, and gives each once."""
+    rows, cells = np.unique(rows, return_inverse=True)
+    return rows, CutCells(topology.coordset[topology.connectivity[rows]], outline, cells, sides)
+
+
+def _crossed(topology: Topology, outline: Outline) -> tuple[np.ndarray, np.ndarray]:
+    """Each cell that a side runs through, with that side."""
+    near, sides = _near(topology, outline, 1)
+    is_crossed = outline.crosses(topology.coordset[topology.connectivity[near]], sides)
+    return near[is_crossed], sides[is_crossed]
+
+
+def _lost_at_edge(topology: Topology, array: _Raster, region: Region, walls: np.ndarray) -> Tally | None:
+    if not len(topology.connectivity) or not topology.meets(*region.bounds):
+        return None
+    rows, sides = _crossed(topology, outline := Outline(region))
+    if not (is_own := topology.owned[False][rows]).any():
+        return None
+    rows, cut = _cut(topology, outline, rows[is_own], sides[is_own])
+    found = in_cut_cells(cut, topology.positions(False)[rows], region, array.values, array.box)
+    whole = InPolygon(array.values, array.box, Region(region.bounds, region.polygons), walls)
+    return tally_of([found], region, array.radians, whole.magnitude)
 
 
 def _gaps(target: Target, field: str, region: Region) -> Shortfall | None:
@@ -156,10 +186,11 @@ def _stage_extremes(write: Write, array: _Raster, method: str, part: Region | No
     """A dike must reach every cell that it touches. Where it covers part of a cell, the old value competes."""
     topology = write.target.topology
     if part:
-        outline = Outline(part)
-        near, sides = _near(topology, outline, 1)
-        cut = near[outline.crosses(topology.coordset[topology.connectivity[near]], sides)]
+        cut, sides = _crossed(topology, outline := Outline(part))
     rows = np.union1d(cut, topology.select(part, False)) if part else topology.near(*array.box)
+    if part and len(cut) and len(outline.bounds) > 1 and write.target.rules.unites_polygons:
+        cut, parts = _cut(topology, outline, cut, sides)
+        cut = cut[parts.has_part(inside=False)]
     new, _, coverage = array.over(topology, rows, method)
     is_partly = (coverage < 1) | (np.isin(rows, cut) if part else False)
     rows, new, is_partly = rows[coverage > 0], new[coverage > 0], is_partly[coverage > 0]

@@ -11,12 +11,11 @@ import numpy as np
 
 from livesteer.compat.rules import Rules
 from livesteer.model.expressions import resolve
-from livesteer.model.shortfall import Shortfall
+from livesteer.model.shortfall import FAINT, NOTABLE, Shortfall, Tally
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.stacks import read_field
 
 SET, ADD = "set", "add"
-_ROUNDING_MAX = 0.01  # An increment has arrived if rounding changes it by no more than this share.
 _CLIPPING_MAX = 1e-9  # A sum that only rounding takes past the limit, as 0.1 + 0.2 is past 0.3, has arrived too.
 _TINY = 1e-30  # Near zero, floats are no closer together than they are here.
 
@@ -97,15 +96,44 @@ def _sums(cells: np.ndarray, values: Any) -> np.ndarray:
 def adds_plainly(field: Field, dtype: np.dtype, least: float, most: float, value: float) -> bool:
     """Whether any cell in this range would gain all of the value, and meet no limit."""
     low, high = limits(field, dtype)
-    is_resolved = max(most, -least, _TINY) * _precision_of(dtype) < _ROUNDING_MAX * abs(value)
+    is_resolved = max(most, -least, _TINY) * _precision_of(dtype) < NOTABLE * abs(value)
     return bool(is_resolved and low <= least + value and most + value <= high)
+
+
+def may_round(dtype: np.dtype, least: float, most: float, value: float) -> bool:
+    """Whether a cell in this range may round the value by enough to be reported."""
+    return (max(most, -least) + abs(value)) * _precision_of(dtype) / 2 > FAINT * abs(value)
+
+
+def _tally_of_sums(
+    asked: np.ndarray, gained: np.ndarray, lost: np.ndarray, where: Any, volumes: Callable[[], Any]
+) -> Tally | None:
+    """A number is judged only by the cells that round it, since the ranks that add it plainly tell nothing."""
+    is_rounded = (lost > FAINT * np.abs(asked)) & (lost < math.inf)
+    is_rounded = is_rounded if where is True else is_rounded & where
+    count, changed, missing = np.count_nonzero(is_rounded), gained[is_rounded], lost[is_rounded]
+    if asked.ndim:
+        weights = np.broadcast_to(volumes(), lost.shape)
+        total, size = np.broadcast_to(asked, lost.shape)[is_rounded].sum(), (np.abs(asked) * weights).sum(where=where)
+        missing = missing * weights[is_rounded]
+    else:
+        total, size = asked * count, abs(asked) * count
+    if not size:
+        return None
+    return Tally(
+        rounded=int(count),
+        sums_asked=float(total),
+        sums_changed=float(changed.sum()),
+        missing=float(missing.sum()),
+        size=float(size),
+    )
 
 
 class Write:
     """What one write does to the values that it selects on a rank, whatever kind of object holds them.
 
     `value` is the command's number or its whole array, and `program` is its `where`, packed and in hexadecimal.
-    `shortfall` adds up what will not arrive, as the write is staged.
+    As the write is staged, `shortfall` adds up what makes it partial for certain, and `tally` all that it loses.
     """
 
     def __init__(self, target: Target, field: str, value: Any, how: str, program: str) -> None:
@@ -113,6 +141,7 @@ class Write:
         self.declared = target.spec.fields[field]
         self.condition = resolve(target.spec, bytes.fromhex(program)) if program else None
         self.shortfall: Shortfall | None = None
+        self.tally: Tally | None = None
         self._value = value
 
     @property
@@ -123,6 +152,10 @@ class Write:
     def fall_short(self, more: Shortfall | None) -> None:
         if more:
             self.shortfall = more + self.shortfall
+
+    def count(self, more: Tally | None) -> None:
+        if more:
+            self.tally = more + self.tally
 
     def allowed(self, read: Callable[[str], np.ndarray]) -> Any:
         """Where its `where` holds, given a way to read a stored field at some places. A NaN doesn't hold."""
@@ -139,33 +172,46 @@ class Write:
         values = values.astype(cells.dtype)
         return np.where(is_partly, extreme(cells, values), values)
 
-    def foresee(self, cells: np.ndarray, values: Any, where: Any) -> None:
+    def foresee(self, cells: np.ndarray, values: Any, where: Any, volumes: Callable[[], Any]) -> None:
         """Note how far these cells will fall short, for any write but a set."""
         if self.how == ADD:
-            self.fall_short(self._shortfall_of_add(cells, values, where))
+            self.fall_short(self._shortfall_of_add(cells, values, where, volumes))
         elif cells.dtype.kind == "f" and (count := int((np.isnan(cells) & where).sum())):
             self.fall_short(Shortfall(nonfinite=count))
 
+    @np.errstate(all="ignore")
+    def count_rounding(self, cells: np.ndarray, value: float, where: Any = True) -> None:
+        """For a number that `adds_plainly`."""
+        gained = np.subtract(_sums(cells, value).astype(cells.dtype), cells, dtype=np.float64)
+        self.count(_tally_of_sums(np.asarray(value), gained, np.abs(gained - value), where, lambda: 1.0))
+
     @cached_property
     def _largest(self) -> float:
-        """Rounding is judged against the largest increment, since the faint tails of an array are always lost."""
+        """A cell's loss is judged against the largest increment, as the faint tails of an array are always lost."""
         return max(abs(float(np.min(self._value))), abs(float(np.max(self._value))))
 
     @np.errstate(all="ignore")
-    def _shortfall_of_add(self, cells: np.ndarray, values: Any, where: Any) -> Shortfall | None:
+    def _shortfall_of_add(
+        self, cells: np.ndarray, values: Any, where: Any, volumes: Callable[[], Any]
+    ) -> Shortfall | None:
         """The least and greatest of the cells usually show that a number will arrive in all of them."""
         field, (low, high) = self.declared, limits(self.declared, cells.dtype)
         if not np.ndim(values):
             values = values if cells.dtype.kind == "f" else int(values)
-            if not values or adds_plainly(field, cells.dtype, cells.min().item(), cells.max().item(), values):
+            if not values:
+                return None
+            if adds_plainly(field, cells.dtype, *(span := (cells.min().item(), cells.max().item())), values):
+                if may_round(cells.dtype, *span, values):
+                    self.count_rounding(cells, values, where)
                 return None
         _add(field, new := cells.copy(), values, True)
         asked, sums = np.asarray(values, np.float64), _sums(cells, values)
         gained = (_sums(new, 0) - _sums(cells, 0)).astype(np.float64)
         past, lost = np.where(asked > 0, sums > high, sums < low), np.abs(gained - asked)
-        short = where & (asked != 0) & ~(lost <= np.where(past, _CLIPPING_MAX, _ROUNDING_MAX) * np.abs(asked))
+        self.count(_tally_of_sums(asked, gained, lost, where, volumes))
+        short = where & (asked != 0) & ~(lost <= np.where(past, _CLIPPING_MAX, NOTABLE) * np.abs(asked))
         if short.any():
-            short &= ~(lost <= np.where(past, _CLIPPING_MAX, _ROUNDING_MAX) * self._largest)
+            short &= ~(lost <= np.where(past, _CLIPPING_MAX, NOTABLE) * self._largest)
         if not (count := int(short.sum())):
             return None
         finite = short & np.isfinite(gained)

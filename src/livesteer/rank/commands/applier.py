@@ -32,13 +32,16 @@ from msgspec.structs import replace
 
 from livesteer.commands import reach, stage
 from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
+from livesteer.commands.saved import checked_sizes
 from livesteer.compat.rules import CURRENT, Rules, rules_of
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
 from livesteer.model.entries import RAN, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
+from livesteer.model.grid import grid_of
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
+from livesteer.model.staggering import stagger_of
 from livesteer.model.units import changed_unit, units_of
 from livesteer.rank.bindings.binding import Bindings, Stale
 from livesteer.rank.bindings.storage import is_writable
@@ -574,13 +577,15 @@ class Applier:
             if fate == "failed":
                 failure = own if own.decided else self.verdicts.explain(own, fate, rank)
                 return replace(_at(parts, place, failure), pieces=pieces, part=place + 1)
+        ran = [(place, it) for place, it in enumerate(results, 1) if decided[place - 1][0] != "missed"]
+        tallies = tuple([replace(tally, part=place) for place, it in ran for tally in it.tallies])
         if short := [place for place, (fate, _) in enumerate(decided, 1) if fate == "partial"]:
             shortfall = sum([it.shortfall for it in results if it.shortfall], Shortfall())
-            return Result("partial", True, pieces, part=short[0], shortfall=shortfall)
+            return Result("partial", True, pieces, part=short[0], shortfall=shortfall, tallies=tallies)
         if missed := [place for place, (fate, _) in enumerate(decided, 1) if fate != "applied"]:
             error = f"all {len(parts)} commands ran, but these touched no cell or point: {', '.join(map(str, missed))}"
-            return Result("missed", True, pieces, error=error, part=missed[0])
-        return Result("applied", True, pieces)
+            return Result("missed", True, pieces, error=error, part=missed[0], tallies=tallies)
+        return Result("applied", True, pieces, tallies=tallies)
 
     def _perform(
         self,
@@ -682,7 +687,8 @@ class Applier:
 
     def _result_of(self, staged: Staged) -> Result:
         fate: Fate = "partial" if staged.shortfall else "applied" if staged.pieces else "missed"
-        return Result(fate, False, staged.pieces, shortfall=staged.shortfall)
+        tallies = (staged.tally,) if staged.tally and self.rules.measures_losses else ()
+        return Result(fate, False, staged.pieces, shortfall=staged.shortfall, tallies=tallies)
 
     def _failure(self, cause: Cause, error: str) -> Result:
         return Result("failed", False, 0, (self._comm.rank,), error, cause)
@@ -753,6 +759,9 @@ def _check_write(target: Fielded, arguments: dict[str, Any], announced: bool = F
         target.check_ids()
     if isinstance(target, Points) and "values" in arguments:
         check_components(field, arguments["values"], array)
+    if isinstance(target, Mesh) and arguments.get("patches") is not None and target.rules.vets_gathers:
+        grid = grid_of(target.spec).staggered(stagger_of(target.spec, field))
+        checked_sizes(grid, arguments["patches"].astype(np.int64, copy=False), arguments["values"].size)
 
 
 def _field_of(command: Command) -> tuple[str, Any, bool]:

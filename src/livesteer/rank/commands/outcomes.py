@@ -103,7 +103,7 @@ class Outcomes:
                     self._fates.watch(receipt)
                 continue
             # No rank knows the whole shortfall, so one that a skip may have changed is sent up again.
-            is_recounted = now.status == "partial" and not self._repeats.is_firm(saved)
+            is_recounted = "partial" in (now.status, saved.status) and not self._repeats.is_firm(saved)
             if differs or receipt.step != saved.step or saved.is_provisional or is_recounted:
                 self.note_revision(receipt)
             elif (self._skipped or self._repeats.may_revise(saved.index)) and saved.time is not None:

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from livesteer.model.entries import Cause, Fate
 from livesteer.model.errors import UsageError
-from livesteer.model.shortfall import Shortfall
+from livesteer.model.shortfall import Shortfall, Tally
 from livesteer.rank.collectives.comm import Communicator, anywhere, from_first, least_of
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.collectives.proposal import Proposal
@@ -50,6 +50,7 @@ class Result(Struct, frozen=True, gc=False):
     reached: int = 0
     positions: tuple[float, ...] = ()
     dealt: int = 0
+    tallies: tuple[Tally, ...] = ()
 
 
 def refusal(cause: Cause, error: str) -> Result:
