@@ -17,8 +17,7 @@ from msgspec import Meta, Struct
 from livesteer.client import arguments
 from livesteer.client.display import shortfall
 from livesteer.client.options import read_basis
-from livesteer.commands import WRITE
-from livesteer.front import text, websocket
+from livesteer.front import large_arrays, text, websocket
 from livesteer.front.http import (
     JSON,
     OBJECT,
@@ -42,11 +41,9 @@ from livesteer.front.http import (
     with_arrays,
 )
 from livesteer.front.lines import Lines
-from livesteer.model import series
 from livesteer.model.entries import (
     CANCEL,
     DEFINE,
-    ENTRY_BYTES_MAX,
     FOLLOW,
     FORGET,
     GROUP,
@@ -54,10 +51,8 @@ from livesteer.model.entries import (
     SCHEDULE,
     SCHEDULES_MAX,
     TRACK,
-    Blob,
 )
 from livesteer.model.errors import BadRequest, Incomplete, Unavailable
-from livesteer.model.params import check_array
 from livesteer.model.spec import Param
 from livesteer.views.common import FIELD, REGION
 from livesteer.wire import api, updates
@@ -307,30 +302,13 @@ async def _command(request: web.Request) -> web.StreamResponse:
     in_url = args.keys() & request.query.keys() - set(CommandOptions.__struct_fields__)
     untyped = {name: _untyped(request.query[name]) for name in in_url}
     target, name = request.match_info["object"], request.match_info["name"]
-    uploads = await _store_large_array(request, target, name, args) if _name_of(request, options) else []
-    return await _submit(request, options, target, name, args, untyped, uploads)
-
-
-async def _store_large_array(request: web.Request, target: str, name: str, args: dict[str, Any]) -> list[Blob]:
-    """Takes a built-in write's array out of `args` if no entry could hold it, as the Python client would."""
-    gateway = connection_of(request).all.gateway
-    key, spec = "values" if "values" in args or name != WRITE else "value", gateway.run_state.specs.get(target)
-    if not (isinstance(args.get(key), list) and spec and spec.traits.spatial and caller_of(request).can_steer):
-        return []
-    if name not in (WRITE, "scatter") or name not in spec.commands or not spec.commands[name].builtin:
-        return []
-    array = await asyncio.to_thread(check_array, spec, key, Param(type="array"), args[key])
-    if array.nbytes <= ENTRY_BYTES_MAX // 2:
-        return []
-    del args[key]
-    return [await gateway.blobs.put("values", array[None] if spec.is_row and array.ndim == 1 else array)]
+    return await _submit(request, options, target, name, args, untyped)
 
 
 def _untyped(value: str) -> Any:
     """As `read_call` reads it once the object has been deleted, and `text.check_args` orders it."""
-    read = arguments.from_text(value)
     try:
-        arguments.encoded({"": read})
+        arguments.encoded({"": (read := arguments.from_text(value))})
     except BadRequest:  # such as a label of thirty digits
         return value
     return msgspec.to_builtins(read, order="sorted")
@@ -439,14 +417,8 @@ async def _forget(request: web.Request) -> web.StreamResponse:
 
 async def _follow(request: web.Request) -> web.StreamResponse:
     """Has a parameter follow a series. It takes `object`, `parameter`, `times` and `values`."""
-    # A series that is too long for an entry is stored as the Python client would upload it.
     options, args = await read_call(request, CommandOptions, {})
-    lengths = [len(it) for name in series.COLUMNS if isinstance(it := args.get(name), list)]
-    uploads = []
-    if 8 * sum(lengths) > ENTRY_BYTES_MAX // 2 and caller_of(request).can_steer and _name_of(request, options):
-        store = connection_of(request).all.gateway.blobs
-        uploads = [await store.put(name, series.column(name, args.pop(name, None))) for name in series.COLUMNS]
-    return await _submit(request, options, "", FOLLOW, args, uploads=uploads)
+    return await _submit(request, options, "", FOLLOW, args)
 
 
 async def _pausing(request: web.Request) -> web.StreamResponse:
@@ -473,7 +445,6 @@ async def _submit(
     name: str,
     args: dict[str, Any],
     untyped: dict[str, Any] | None = None,
-    uploads: list[Blob] | None = None,
 ) -> web.StreamResponse:
     """Once the command is logged there is no error, since that would invite a second one."""
     log = connection_of(request).all.gateway.log
@@ -487,10 +458,11 @@ async def _submit(
         0, client, options.born, seq, target, name, args, options.incarnation, void=options.void, untyped=untyped or {}
     )
     submit.seen = options.newest_seen
-    submit.uploads = uploads or []
     submit.note, submit.override = options.note, options.override
     if options.based_on is not None:
         submit.based_on, submit.based_on_step, submit.based_on_attempt = read_basis(options.based_on)
+    if caller_of(request).can_steer:
+        await large_arrays.store(connection_of(request).all.gateway, submit)
     again = {"client": client, "seq": seq, "born": options.born} if options.client else {}
     head_before = log.head
     ack = await ask(request, submit, options)

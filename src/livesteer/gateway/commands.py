@@ -5,9 +5,9 @@ from __future__ import annotations
 import asyncio
 from collections import Counter
 from functools import partial
-from hashlib import blake2b
 from typing import TYPE_CHECKING
 
+from livesteer.gateway import digests
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.bodies import BodyEncoder
 from livesteer.gateway.caller import Caller, Respond
@@ -22,27 +22,12 @@ from livesteer.log.conflicts import Basis, Guard
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import CANCEL, MONITOR_KINDS, SCHEDULE, Command, client_in_log
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
-from livesteer.wire import api, blobs, codec
+from livesteer.wire import api, blobs
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 CLIENT_ID_MAX = 128
-
-
-def _digest(request: api.Submit, args: dict[str, object], uploads: object) -> tuple[bytes, int]:
-    """Of what the client asked for, and its size. Logs keep these, so what they cover must not change."""
-    options = request.based_on, request.overlooks_own, request.note, request.override
-    given = options if options != (None, False, "", False) else ()
-    encoded = codec.encode((request.object, request.command, args, request.incarnation, uploads, *given))
-    return blake2b(encoded, digest_size=16).digest(), len(encoded)
-
-
-def _older_digests(request: api.Submit) -> list[bytes]:
-    """Formats 1 and 2 took a URL's arguments as declared, and format 1 had one upload or none, in place of a list."""
-    uploads = request.uploads
-    first = uploads if len(uploads) > 1 else next(iter(uploads), None)
-    return [_digest(request, request.args, it)[0] for it in (first, uploads)]
 
 
 class Commands:
@@ -91,7 +76,7 @@ class Commands:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
             if not request.withdraws and self._queue.is_overdue(client, request.seq):
                 raise Overloaded("the command waited too long while more were sent, and was withdrawn; send fewer", 1.0)
-            if objection:
+            if objection := objection or request.objection:
                 raise BadRequest(objection)
             self._check_basis(request)
             made = self._bodies.make(caller.user, request)
@@ -104,7 +89,7 @@ class Commands:
         except (BadRequest, Overloaded, Unauthorized) as error:
             command = body = None
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
-        digest, size = _digest(request, request.args | request.untyped, request.uploads)
+        digest, size = digests.of(request)
         size += len(body or b"")
         submission = Submission(
             client,
@@ -113,7 +98,7 @@ class Commands:
             digest,
             body,
             refusal,
-            partial(_older_digests, request),
+            partial(digests.older, request),
             kinds,
             self._guard(request),
         )

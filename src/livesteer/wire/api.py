@@ -383,6 +383,9 @@ class Submit(Message):
     overlooks_own: bool = False  # If True, its own user's writes are no conflict.
     note: str = ""
     override: bool = False  # If True, it may end another user's forcing, or write to a place that is held.
+    # A gateway's HTTP front sets these as it takes a large array out of `args`.
+    digest: bytes = b""  # A repeat is known by this, which is of the command as it was sent.
+    objection: str = ""  # The array was malformed in this way, so the command is refused.
 
 
 class Ack(Message):
