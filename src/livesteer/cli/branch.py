@@ -103,11 +103,13 @@ def branch(new_dir: Path, target: str | None, token_file: Path | None, ca: Path 
 
 def _additions(run: Run, given: tuple[tuple[int, str], ...]) -> list[Any]:
     from livesteer.cli.client_schedules import read_line
+    from livesteer.model import json_names
 
     def read(line: str) -> Any:
         if len(words := line.split(maxsplit=2)) < 3 or not words[2].startswith("{"):
             return read_line(run, line)
         try:
+            json_names.check(words[2])
             return words[0], words[1], json.loads(words[2])
         except ValueError as error:
             raise UsageError(f"cannot read the arguments in {line!r} as JSON: {error}") from None

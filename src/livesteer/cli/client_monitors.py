@@ -12,7 +12,7 @@ from livesteer.cli.client_commands import Send, sending
 from livesteer.cli.client_options import connected, connected_or_ended, last_kept_option
 from livesteer.cli.client_past import order_option
 from livesteer.cli.client_replies import check_out, out_option, partial_option, present
-from livesteer.cli.client_words import FreeCommand, parse_arguments
+from livesteer.cli.client_words import FreeCommand, parse_arguments, typed
 
 if TYPE_CHECKING:
     from livesteer.client import Run
@@ -79,9 +79,10 @@ def kept(
     from livesteer.client.kept import params_of
 
     check_out(out)
-    args = parse_arguments(words[1:], params_of(words[0])) if words else {}
+    view = next(iter(typed(words)), None)
+    args = parse_arguments(words[words.index(view) + 1 :], params_of(view)) if view else {}
     found = run.kept(object, name, allow_partial=True, **how)
-    present(found.query(words[0], **args) if words else found, allow_partial, out, as_json)
+    present(found.query(view, **args) if view else found, allow_partial, out, as_json)
 
 
 @click.command()

@@ -102,8 +102,9 @@ class ConsoleRoutes:
 
         def read() -> dict[str, Any]:
             cures = series_file.Cures("name two as time_column and value_column", "choose the decimal mark")
+            takes = forcing.units_taken(specs, spec, asked.parameter)
             times, values = series_file.parse_series(
-                asked.name, asked.data, asked.parameter, asked.columns or (), asked.decimal, cures
+                asked.name, asked.data, asked.parameter, asked.columns or (), asked.decimal, cures, takes
             )
             forcing.check_units(specs, spec, asked.parameter, times.unit, values.unit)
             return forcing.request(specs, spec, asked.parameter, times.numbers, values.numbers)

@@ -24,6 +24,7 @@ from livesteer.front import text
 from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection
 from livesteer.front.conversation import Conversation
 from livesteer.gateway import Caller
+from livesteer.model import json_names
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.model.spec import Param
 from livesteer.wire import api
@@ -230,7 +231,11 @@ async def read_body(request: web.Request, kind: Any, what: str = "a JSON object 
         connection.prepaid = 0
         if sum(size * data.count(mark) for mark, size in _DECODED_BYTES.items()) > _DECODED_BYTES_MAX:
             raise web.HTTPRequestEntityTooLarge(0, 0, text="the body holds too many values; use the Python client")
-        return msgspec.json.decode(data, type=kind) if data and not data.isspace() else None
+        if not data or data.isspace():
+            return None
+        body = msgspec.json.decode(data, type=kind)
+        json_names.check(data)
+        return body
     except TimeoutError:
         raise web.HTTPRequestTimeout(text="the body did not arrive") from None
     except (ValueError, msgspec.DecodeError, RecursionError, web.RequestPayloadError) as error:

@@ -54,7 +54,7 @@ def check_args(request: Any) -> None:
     for part in (request, *getattr(request, "questions", ()), *getattr(request, "commands", ())):
         if args := getattr(part, "args", None):
             arguments.encoded(args)
-            if not isinstance(request, api.Query | api.QueryAll):
+            if isinstance(request, api.Submit):
                 ordered = msgspec.to_builtins(args, order="sorted")
                 if isinstance(of_view := args.get("args"), dict) and isinstance(of_view.get("at"), dict):
                     ordered["args"]["at"] = of_view["at"]  # The order of a record's points is that of its columns.

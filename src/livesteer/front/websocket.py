@@ -13,6 +13,7 @@ from livesteer.front import sessions, text
 from livesteer.front.connections import Connection
 from livesteer.front.conversation import Exchange, Numbered
 from livesteer.gateway.topics import Subscriber, Update
+from livesteer.model import json_names
 from livesteer.model.errors import BadRequest
 from livesteer.model.kinds import TRAITS
 from livesteer.wire import api, updates
@@ -77,6 +78,7 @@ class Browser(Exchange):
             request = _DECODER.decode(data)
             if self.logged_in:
                 _check_fields(request, data)
+                json_names.check(data)
                 text.check_args(request)
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             self.send(api.Failure.of(_id_of(data), BadRequest(f"the message is not a valid request: {error}")))
