@@ -32,8 +32,9 @@ def follow_series(run: Run, object: str, parameter: str, file: Path, **given: An
     from livesteer.client import forcing
     from livesteer.client.series_file import read_series
 
-    times, values = read_series(file, parameter, given["columns"] or (), given["decimal"])
     specs = [it.spec for it in run.objects().values()]
+    takes = forcing.units_taken(specs, run[object].spec, parameter)
+    times, values = read_series(file, parameter, given["columns"] or (), given["decimal"], takes)
     forcing.check_units(specs, run[object].spec, parameter, times.unit, values.unit)
     return partial(run.follow, object, parameter, times.numbers, values.numbers)
 

@@ -16,7 +16,7 @@ import numpy as np
 from livesteer.client import axes, meanings, scatters
 from livesteer.client.declared import Declared
 from livesteer.client.options import PutBack
-from livesteer.model import features
+from livesteer.model import features, json_names
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import BadRequest
@@ -77,6 +77,9 @@ def _for_builtin(spec: ObjectSpec, name: str, params: Mapping[str, Param], args:
             args = {str(args["field"]): args["value"]}
         return _sendable(spec, params, args)
     check_names(params, args)
+    if drawn := _drawn(args.get("region")):
+        drawn.check_writable()
+        args["region"] = drawn
     value = args.get("value")
     is_number = isinstance(value, Number | str | None) or getattr(value, "ndim", None) == 0
     if name == "write" and not is_number and args.get("values") is None:  # An array travels as a scatter's does.
@@ -174,12 +177,10 @@ def _heeded(spec: ObjectSpec, name: str, kind: str | None, unit: str, args: dict
 
 def region(spec: ObjectSpec, value: Any, unit: str = "", name: str = "the region") -> Any:
     """The wire form of a box, a name, a Region, GeoJSON, a Shapely geometry or the path of a GeoJSON file."""
-    if hasattr(value, "__geo_interface__") and not hasattr(value, "to_wire"):
-        return Region.parse(value, or_line=True).to_wire()
+    if drawn := _drawn(value):
+        return drawn.to_wire()
     if type(value) not in (str, dict):
         axes.check_position(spec, name, value, unit=unit)
-    if isinstance(value, os.PathLike) or (isinstance(value, str) and value.lower().endswith(REGION_SUFFIXES)):
-        return Region.load(Path(value).expanduser(), or_line=True).to_wire()
     if type(value) in _PLAIN:
         return value
     if hasattr(value, "to_wire"):
@@ -190,6 +191,15 @@ def region(spec: ObjectSpec, value: Any, unit: str = "", name: str = "the region
         return value
     axes.check_unlabelled(value)
     return _plain(name, value, False)
+
+
+def _drawn(value: Any) -> Region | None:
+    """If it is a Region, a geometry or the path of a file. Plain GeoJSON is left to the gateway."""
+    if isinstance(value, Region) or hasattr(value, "__geo_interface__"):
+        return Region.parse(value, or_line=True)
+    if isinstance(value, os.PathLike) or (isinstance(value, str) and value.lower().endswith(REGION_SUFFIXES)):
+        return Region.load(Path(value).expanduser(), or_line=True)
+    return None
 
 
 def _features(value: Any, by: Any) -> str:
@@ -237,9 +247,12 @@ def from_text(text: str, param: Param | None = None) -> Any:
 def _read(text: str) -> Any:
     for candidate in (text, f"[{text}]"):
         try:
-            return msgspec.json.Decoder(float_hook=_float).decode(candidate) if text else text
+            value = msgspec.json.Decoder(float_hook=_float).decode(candidate) if text else text
         except (ValueError, msgspec.DecodeError, RecursionError):
             continue
+        if "{" in text:
+            json_names.check(candidate)
+        return value
     try:
         numbers = [_number(part) for part in text.split(",")]  # such as .5, +3 and inf, which JSON lacks
     except ValueError:

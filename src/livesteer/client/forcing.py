@@ -22,6 +22,7 @@ _SPELLINGS = {  # of the words in a unit, so that the usual ones are compared wi
     "ft3/s": "cfs|cusecs?",
     "m3/s": "cms|cumecs?|m3_?s|m3 s-1",
 }
+MEASURES = dict.fromkeys(_SPELLINGS, "time") | {"m": "length", "ft3/s": "flow", "m3/s": "flow"}
 
 
 def request(specs: Iterable[ObjectSpec], spec: ObjectSpec, name: str, times: Any, values: Any) -> dict[str, Any]:
@@ -32,6 +33,11 @@ def request(specs: Iterable[ObjectSpec], spec: ObjectSpec, name: str, times: Any
     return {"object": spec.name, "parameter": name, **dict(zip(series.COLUMNS, checked, strict=True))}
 
 
+def units_taken(specs: Iterable[ObjectSpec], spec: ObjectSpec, name: str) -> tuple[str, str]:
+    """The simulation's, of the times and of the values."""
+    return _time_units([spec, *specs])[0], series.followable(spec, name).unit
+
+
 def check_units(specs: Iterable[ObjectSpec], spec: ObjectSpec, name: str, of_times: str, of_values: str) -> None:
     """For those that a file states."""
     _check_stated("the time", of_times, _time_units([spec, *specs]), "time_unit")
@@ -40,8 +46,8 @@ def check_units(specs: Iterable[ObjectSpec], spec: ObjectSpec, name: str, of_tim
 
 def _check_stated(label: str, stated: str, declared: list[str], lacking: str) -> None:
     is_shouted = stated.isupper() and declared[0].islower()  # But MW is not mW.
-    given = _respelled(stated.lower() if is_shouted else stated)
-    wanted = list(map(_respelled, declared))
+    given = respelled(stated.lower() if is_shouted else stated)
+    wanted = list(map(respelled, declared))
     are_usual = {given, *wanted} <= _SPELLINGS.keys()
     if not stated or stated in declared or (given in wanted if are_usual else meanings.is_in(given, *wanted)):
         return
@@ -52,7 +58,7 @@ def _check_stated(label: str, stated: str, declared: list[str], lacking: str) ->
     )
 
 
-def _respelled(unit: str) -> str:
+def respelled(unit: str) -> str:
     unit = unit.replace("\u00b2", "2").replace("\u00b3", "3")
     unit = re.sub(r"(?<=[a-zA-Z])\^", "", unit)
     for short, others in _SPELLINGS.items():

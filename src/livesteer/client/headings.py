@@ -59,6 +59,10 @@ def names_date(text: str) -> bool:
     return bool(_DATE_NAMES.search(spelled(text)))
 
 
+def bracketed(text: str) -> list[str]:
+    return ["".join(it).strip(" ,;").removeprefix("in ") for it in _BRACKETS.findall(_plain(text))]
+
+
 def _plain(text: str) -> str:
     return normalize("NFKC", text[:_CHARS_MAX])
 
@@ -66,7 +70,7 @@ def _plain(text: str) -> str:
 def _read(text: str, units: str, gaps: str) -> Heading:
     """A unit is anything in brackets that is no known remark, or a word that is known as one."""
     text = _REMARKS.sub(" ", _plain(text))
-    stated = ["".join(it).strip(" ,;") for it in _BRACKETS.findall(text)]
+    stated = bracketed(text)
     word = re.compile(rf"(?i)(?:^|[{gaps}])(?:in[ _])?({units})(?![^{gaps},;])")
     text = _BRACKETS.sub(" ", text).strip()
     stated = [it.removeprefix("in ") for it in (*stated, *word.findall(text)) if it not in ("", "-")]

@@ -69,26 +69,37 @@ class _Wanted(NamedTuple):
         return [[at for at, it in enumerate(names) if headings.names_time(it) and [at] != values], values]
 
 
-def read_series(path: Path, parameter: str, columns: tuple[str, ...], decimal: str | None) -> list[Column]:
+def read_series(
+    path: Path, parameter: str, columns: tuple[str, ...], decimal: str | None, takes: tuple[str, str] = ("", "")
+) -> list[Column]:
     with path.open("rb") as file:
         if len(data := file.read(FILE_BYTES_MAX + 1)) > FILE_BYTES_MAX:
             raise BadRequest(f"{path}: it is over {FILE_BYTES_MAX >> 20} MiB; save only the two columns")
-    return parse_series(str(path), data, parameter, columns, decimal, Cures())
+    return parse_series(str(path), data, parameter, columns, decimal, Cures(), takes)
 
 
 def parse_series(
-    path: str, data: bytes, parameter: str, columns: tuple[str, ...], decimal: str | None, cures: Cures
+    path: str,
+    data: bytes,
+    parameter: str,
+    columns: tuple[str, ...],
+    decimal: str | None,
+    cures: Cures,
+    takes: tuple[str, str] = ("", ""),
 ) -> list[Column]:
-    """The times, then the values. `columns` are their headings or places from 1, if the user has given them."""
+    """The times, then the values. `columns` are their headings or places from 1, if the user has given them.
+
+    The simulation `takes` these units, which tell whether one in a title could be a column's.
+    """
     try:
-        return _series(data.decode("utf-8-sig"), _Wanted(parameter, columns, cures.columns), decimal, cures)
+        return _series(data.decode("utf-8-sig"), _Wanted(parameter, columns, cures.columns), decimal, cures, takes)
     except UnicodeDecodeError:
         raise BadRequest(f"{path} is not UTF-8 text; save it as CSV UTF-8") from None
     except (BadRequest, csv.Error) as error:
         raise BadRequest(f"{path}: {error}") from None
 
 
-def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> list[Column]:
+def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures, takes: tuple[str, str]) -> list[Column]:
     lines = [
         Line(number, it[mark.end() :], True) if (mark := _COMMENT.match(it)) else Line(number, it, False)
         for number, it in enumerate(text.splitlines(), 1)
@@ -106,12 +117,13 @@ def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> li
     time, value = [f"{''.join(names[at : at + 1])} [{''.join(units[at : at + 1])}]" for at in places]
     others = [it for at, it in enumerate(lines) if it.is_comment or at < (start if names else first)]
     notes = [it.text for it in others]
-    notes += [
-        note for it in others if it.number < rows[0].line for note in series_notes.of_row(it.cells(delimiter), places)
-    ]
+    titles = [it for it in others if it.number < rows[0].line]
+    notes += [note for it in titles for mark in _DELIMITERS for note in series_notes.of_row(it.cells(mark), places)]
     headed = headings.of_time(time).unit, headings.of_value(value, wanted.parameter).unit
     stated = series_notes.units([*notes, *_columns_of_units(names, rows, places)], wanted.parameter, headed)
-    times, values = Column(numbers[::2], stated[0]), Column(numbers[1::2], stated[1])
+    unstated = "" if stated[0] else takes[0], "" if stated[1] else takes[1]
+    titled = series_notes.in_titles([it.text for it in titles], unstated)
+    times, values = Column(numbers[::2], stated[0] or titled[0]), Column(numbers[1::2], stated[1] or titled[1])
     if not times.unit:
         check_no_dates(cells[::2], times.numbers)
     check_no_marks(cells[1::2], values.numbers)

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import re
 
-from livesteer.client import headings, meanings
+from livesteer.client import forcing, headings, meanings
 
 _CHARS_MAX = 1000  # that are read of a note
 _UNITS_MAX = 5  # that a refusal names
 _SCALED = re.compile(r"(?i)\d|(cu|cubic|sq|square|thousands?|millions?)\b")  # so that no word in it is the unit
 _BARE = re.compile(r"(?i)\s*units (?:in )?(\S+)\s*")
 _NO_UNIT = re.compile(r"(?i)^\W*\d|\d\d|^n/a$|(?-i:^[A-Z]+/[A-Z]+$)")
+_PLURAL = re.compile(r"(?<=\w)\(s\)")  # as in "gauge(s)"
 _KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))unit(?:s|\(s\))?(?:[ _]of[ _](\w+))?\"?\s*[:=,;|\t]")
 
 
@@ -43,6 +44,22 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
             elif headings.names_time(part) and (time := headings.of_time(part)).name:
                 times.append(time.unit)
     return _joined(times), _joined(values)
+
+
+def in_titles(titles: list[str], takes: tuple[str, str]) -> tuple[str, str]:
+    """The units in brackets that could be the times' and the values', where the simulation `takes` these."""
+    found = [it for title in titles for it in headings.bracketed(_PLURAL.sub("", title))]
+    times = [it for it in found if takes[0] and _is_time_unit(it)]
+    values = [it for it in found if takes[1] and _is_value_unit(it) and _is_like(it, takes[1])]
+    return _joined(times), _joined(values)
+
+
+def _is_like(unit: str, declared: str) -> bool:
+    """Whether both measure the same kind of thing."""
+    one, other = forcing.respelled(unit), forcing.respelled(declared)
+    if {one, other} <= forcing.MEASURES.keys():
+        return forcing.MEASURES[one] == forcing.MEASURES[other]
+    return one == other or bool(meanings.are_convertible(one, other))
 
 
 def of_row(cells: list[str], places: list[int]) -> list[str]:

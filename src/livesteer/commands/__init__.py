@@ -150,6 +150,8 @@ def prepare(
         declared = {key: param for key, param in declared.items() if key != blob.param}
     if command.builtin and not spec.traits.spatial:
         return {} if uploads and not args else _new_values(spec, declared, args), command.effects
+    if is_write:
+        params.check_writable(args.get("region"))
     line = params.line_in(spec, args.get("region")) if is_write and not is_array else None
     checked = params.check(spec, declared, args | {"region": None} if line else args)
     for key, param in declared.items():

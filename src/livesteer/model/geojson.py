@@ -1,13 +1,14 @@
 """Reads the polygons or lines in GeoJSON as a GIS leaves it, and repairs those that aren't valid.
 
 Beside polygons, whatever has no area is passed over: the empty geometries, slivers, lines and points that clipping
-leaves behind. Only repairs use Shapely, so that ranks and agents never load it.
+leaves behind. A write must not pass a line over, so it asks `check_held` first. Heights are never read.
+Only repairs and that check use Shapely, so that ranks and agents never load it.
 """
 
 from __future__ import annotations
 
 from itertools import groupby
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -24,8 +25,15 @@ _TOO_MANY = f"a region may have {VERTICES_MAX} vertices at most; simplify its ou
 Polygon = list[np.ndarray]  # its rings, outer first, without their closing vertices
 
 
-def read(geojson: dict[str, Any], or_lines: bool = False) -> tuple[list[Polygon], list[np.ndarray], str]:
-    """Its polygons or else its lines, and the coordinate reference system that it names, if any. Raises BadRequest."""
+class Layer(NamedTuple):
+    polygons: list[Polygon]
+    lines: list[np.ndarray]  # only if it has no polygon
+    lines_beside: list[Any]  # the polygons, as they were given
+    system: str  # the coordinate reference system that it names, if any
+
+
+def read(geojson: dict[str, Any], or_lines: bool = False) -> Layer:
+    """Raises BadRequest."""
     reader = _Reader()
     reader.take(geojson, 0)
     lines = reader.take_lines() if or_lines and not reader.polygons else []
@@ -33,7 +41,23 @@ def read(geojson: dict[str, Any], or_lines: bool = False) -> tuple[list[Polygon]
         raise BadRequest(reader.passed_over or "the GeoJSON holds no polygon")
     if len(reader.systems) > 1:
         raise BadRequest(f"the GeoJSON mixes the coordinate reference systems {brief(sorted(reader.systems))}")
-    return reader.polygons, lines, "".join(reader.systems)
+    return Layer(reader.polygons, lines, [] if lines else reader.lines, "".join(reader.systems))
+
+
+def check_held(lines: list[Any], polygons: list[Polygon]) -> None:
+    """Raises BadRequest if any of these lines, as they were given, reaches beyond the valid polygons."""
+    import shapely
+
+    reader = _Reader()
+    reader.lines = lines
+    area = shapely.union_all([shapely.Polygon(rings[0], rings[1:]) for rings in polygons])
+    area = area.buffer(1e-9 * max(map(abs, area.bounds)))  # A line along a slanted edge is off it by rounding.
+    for line in reader.take_lines():
+        if not area.covers(shapely.linestrings(line)):
+            raise BadRequest(
+                f"the layer has a line from {line[0].tolist()} outside its polygons, and one write can't follow both; "
+                "write the lines and the polygons from separate layers, or delete the line"
+            )
 
 
 def naming(crs: str) -> dict[str, Any]:
@@ -113,15 +137,13 @@ class _Reader:
                 raise BadRequest(self.passed_over)
 
     def take_lines(self) -> list[np.ndarray]:
-        """Each one's vertices, less those that repeat the one before."""
+        """Each one's vertices, less those that repeat the one before. A stub of no length is passed over."""
         found = []
         for line in self.lines:
-            given = [coordinates(at, "a line's vertex", (2, 3, 4))[:2] for at in self._members(line, "a line")]
+            given = [_place(at, "a line's vertex") for at in self._members(line, "a line")]
             self.passed_over = "a line needs at least 2 different vertices"
             if len(kept := [it for it, _ in groupby(given)]) > 1:
                 found.append(np.array(kept))
-            elif kept:
-                raise BadRequest(self.passed_over)
         if sum(map(len, found)) > VERTICES_MAX:
             raise BadRequest(_TOO_MANY)
         return found
@@ -134,7 +156,7 @@ class _Reader:
             self.passed_over = f"a polygon's ring needs at least 3 vertices, not {len(rings[0])}"
 
     def _ring(self, positions: Any) -> list[list[float]]:
-        ring = [coordinates(at, "a polygon's vertex", (2, 3, 4))[:2] for at in self._members(positions, "a ring")]
+        ring = [_place(at, "a polygon's vertex") for at in self._members(positions, "a ring")]
         if ring and ring[0] == ring[-1]:
             ring.pop()
         self._vertices += len(ring)
@@ -149,6 +171,13 @@ class _Reader:
         if self._members_seen > 8 * VERTICES_MAX:
             raise BadRequest(_TOO_MANY)
         return value
+
+
+def _place(vertex: Any, what: str) -> list[float]:
+    """Its x and y. A height or a measure after those may be anything."""
+    vertex = vertex.tolist() if isinstance(vertex, np.ndarray) else vertex
+    has_more = isinstance(vertex, (list, tuple)) and len(vertex) in (3, 4)
+    return coordinates(vertex[:2] if has_more else vertex, what, (2, 3, 4))
 
 
 def _is_outline(line: Any) -> bool:

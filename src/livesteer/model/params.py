@@ -262,6 +262,12 @@ def placed_region(spec: ObjectSpec, param: Param, value: Any) -> Region:
     return region.placed(spec, declared=wire is not value or value is param.default)
 
 
+def check_writable(value: Any) -> None:
+    """For what was given as a write's region. Only a layer can hold both polygons and lines."""
+    if isinstance(value, dict) and str(value.get("type")).endswith(("Feature", "Collection")):
+        Region.parse(value, or_line=True).check_writable()
+
+
 def line_in(spec: ObjectSpec, value: Any) -> Line | None:
     """What was given as a region, in the object's coordinates, if it is a line."""
     if not isinstance(value, dict) or str(value.get("type")).endswith("Polygon"):

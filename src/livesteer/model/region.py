@@ -7,7 +7,7 @@ that share an edge never share a cell. A flat region reaches through the whole h
 from __future__ import annotations
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -55,13 +55,14 @@ class Region:
     it or split it at a seam, so that its bounds are no longer those of what was drawn.
     """
 
-    __slots__ = ("_polygons", "bounds", "crs", "edges", "reshaped")
+    __slots__ = ("_lines_beside", "_polygons", "bounds", "crs", "edges", "reshaped")
 
     def __init__(
         self, bounds: tuple[float, ...], polygons: list[list[np.ndarray]] | None = None, crs: str = ""
     ) -> None:
         self.bounds, self.crs, self.reshaped = bounds, crs, False
         self._polygons = polygons
+        self._lines_beside: Sequence[Any] = ()  # Its layer also had these.
         self.edges = _edges(polygons) if polygons else _NO_EDGES
 
     @classmethod
@@ -77,12 +78,15 @@ class Region:
         own, wire = getattr(wire, "crs", None), getattr(wire, "__geo_interface__", wire)  # GeoPandas keeps them apart
         if not isinstance(wire, dict):
             raise BadRequest(f"a region must be a box [x0, y0, x1, y1] or a GeoJSON polygon, not {brief(wire)}")
-        polygons, lines, named = geojson.read(wire, or_line)
+        polygons, lines, lines_beside, named = geojson.read(wire, or_line)
         if lines:
             return _line_of(lines, named or str(own or ""))
         region = _of(polygons, named or str(own or ""))
         _check_outline(region.edges)
-        return _of(geojson.repaired(polygons), region.crs) if repair else region
+        if repair:
+            region = _of(geojson.repaired(polygons), region.crs)
+            region._lines_beside = lines_beside
+        return region
 
     @classmethod
     def from_wire(cls, wire: Any) -> Region:
@@ -111,6 +115,11 @@ class Region:
         (x0, y0), (x1, y1) = self.bounds[:2], self.bounds[len(self.bounds) // 2 :][:2]
         return [[np.array([(x0, y0), (x1, y0), (x1, y1), (x0, y1)], np.float64)]]
 
+    def check_writable(self) -> None:
+        """Raises BadRequest if a write would leave out a line of the layer that this was parsed from."""
+        if self._lines_beside:
+            geojson.check_held(list(self._lines_beside), self.polygons)
+
     def to_wire(self) -> Any:
         if self._polygons is None:
             return list(self.bounds)
@@ -129,6 +138,7 @@ class Region:
         if not spec.crs:
             return self._wrapped(spec, turn) if (turn := crs.turn_of(spec)) else self
         if self.crs and not crs.same(self.crs, spec.crs):
+            self._check_edges(self.crs, spec)
             return self._converted(self.crs, spec)
         own, outline = self._wrapped(spec, crs.turn(spec.crs)), crs.outline_of(spec)
         if self.crs or not crs.may_be_degrees(self.bounds) or not crs.system(spec.crs).ellipsoid:
@@ -165,12 +175,28 @@ class Region:
                 f"the region lies in {spec.name} both as longitudes and latitudes and in the model's coordinates; "
                 f"say which by adding {geojson.naming(crs.DEGREES)} or the model's system to its GeoJSON"
             )
-        return converted if converted._meets(spec) else own
+        if not converted._meets(spec):
+            return own
+        self._check_edges(crs.DEGREES, spec)
+        return converted
+
+    def _check_edges(self, source: str, spec: ObjectSpec) -> None:
+        if turn := crs.turn(source):
+            reprojection.check_edges(self._courses(), turn, partial(reprojection.longitudes_of, spec, source))
+
+    def _courses(self) -> list[np.ndarray]:
+        """The x of the vertices along each outline."""
+        return [np.append(ring[:, 0], ring[0, 0]) for rings in self.polygons for ring in rings]
 
     def _converted(self, source: str, spec: ObjectSpec) -> Region:
         return _made(reprojection.converted(self.polygons, source, spec))
 
     def _wrapped(self, spec: ObjectSpec, turn: float) -> Region:
+        if turn:
+            reprojection.check_edges(self._courses(), turn, lambda: crs.outline_of(spec)[::2])
+        return self._shifted(spec, turn)
+
+    def _shifted(self, spec: ObjectSpec, turn: float) -> Region:
         polygons = self._polygons or []
         return _made(reprojection.wrapped(polygons, crs.outline_of(spec), turn)) if turn else _of(polygons)
 
@@ -222,9 +248,12 @@ class Line(Region):
 
     def _converted(self, source: str, spec: ObjectSpec) -> Region:
         lines = reprojection.converted_lines([ring for (ring,) in self.polygons], source, spec)
-        return _line_of(lines)._wrapped(spec, crs.turn(spec.crs))
+        return _line_of(lines)._shifted(spec, crs.turn(spec.crs))
 
-    def _wrapped(self, spec: ObjectSpec, turn: float) -> Region:
+    def _courses(self) -> list[np.ndarray]:
+        return [ring[:, 0] for (ring,) in self.polygons]
+
+    def _shifted(self, spec: ObjectSpec, turn: float) -> Region:
         moved = reprojection.wrapped(self.polygons, crs.outline_of(spec), turn).polygons if turn else self.polygons
         return _line_of([ring for (ring,) in moved])
 

@@ -44,6 +44,33 @@ def wrapped(polygons: list[Polygon], outline: tuple[float, ...], turn: float) ->
     return Converted(found, len(moves) > 1)
 
 
+def check_edges(courses: list[np.ndarray], turn: float, span: Callable[[], tuple[float, ...]]) -> None:
+    """Refuses an edge that goes the long way round, if its short way meets an object that is under half a turn wide.
+
+    GeoJSON says that it is meant so, but converters leave such an edge wherever one crosses the seam. `courses` are the
+    longitudes along each line or ring, and `span` gives the object's least and greatest.
+    """
+    edges = np.concatenate([np.column_stack([it[:-1], it[1:]]) for it in courses])
+    lengths = np.ptp(edges, axis=1)
+    if not len(edges := edges[(turn / 2 < lengths) & (lengths < turn)]):
+        return
+    west, east = span()
+    for start, end in edges.tolist() if east - west < turn / 2 else ():
+        low, high = sorted((start, end))
+        if crs.shifts(high, low + turn, west, east, turn):
+            raise BadRequest(
+                f"an edge from longitude {start:g} to {end:g} goes the long way round the globe; if it crosses the "
+                f"seam, write {low + turn:g} for {low:g}, or split it there, and otherwise add a vertex on its way"
+            )
+
+
+def longitudes_of(spec: ObjectSpec, system: str) -> tuple[float, float]:
+    """An object's least and greatest, with no jump at the seam."""
+    conversion = _Conversion(system, spec.crs, crs.outline_of(spec), crs.grain_of(spec))
+    found = conversion.longitudes()
+    return (found.min(), found.max()) if len(found) else (-math.inf, math.inf)
+
+
 def converted(polygons: list[Polygon], source: str, spec: ObjectSpec) -> Converted:
     """The polygons must be valid. Raises BadRequest."""
     import shapely
@@ -121,6 +148,10 @@ class _Conversion:
         middle = self._forward(sum(outline[::2]) / 2, sum(outline[1::2]) / 2, direction="INVERSE")[0]
         self._middle = round(middle, 6) if math.isfinite(middle) else 0.0
 
+    def longitudes(self) -> np.ndarray:
+        """The source's x of places all over the object."""
+        return self._middle + crs.wrapped(self._u - self._middle, self.source_turn)
+
     def near(self, shape: Any, margin: float) -> tuple[Any, bool]:
         """The part of a shape that is near the object, and whether that is less than all of it."""
         import shapely
@@ -128,7 +159,7 @@ class _Conversion:
         turn, middle = self.source_turn, self._middle
         if not len(self._u) or margin == math.inf:
             return shape, False
-        u = middle + crs.wrapped(self._u - middle, turn)
+        u = self.longitudes()
         (west, east), (south, north) = (
             it[[it.argmin(), it.argmax()]] + np.ptp(it) * np.array([-margin, margin]) for it in (u, self._v)
         )
