@@ -7,7 +7,7 @@ import pytest
 
 from livesteer.model.entries import Cause
 from livesteer.rank.commands.applier import Applier
-from tests.races.support import steer
+from tests.races.support import restart_ranks, steer
 from tests.simulator.seams import watch
 from tests.support.races.builtin_writes import Flats, add
 from tests.support.races.schedules import done, run_to
@@ -70,3 +70,24 @@ def test_a_sum_and_its_shortfall_are_of_the_values_that_on_edit_has_fetched(boot
         rank.true = 45
     ended = add(world.user("ann").ready(), 10, (0, 0, 8, 2), name)
     assert ended.status == "partial" and {it.host[field].min() for it in world.job.ranks} == {50}
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_a_write_that_only_the_sum_of_its_tallies_makes_partial_is_repeated(boot, is_scheduled):
+    world = boot(toy=Flats)
+    user = world.user("ann").ready()
+    world.until(lambda: world.job.checkpoints, "there is no checkpoint")
+    ring = [[1.4, 0], [5.4, 0], [5.4, 2], [1.4, 2], [1.4, 0]]
+    args = {"field": "depth", "values": [[1.0, 0.0, -1.0]], "region": {"type": "Polygon", "coordinates": [ring]}}
+    if is_scheduled:
+        done(user, lambda run: run.schedule("mud", "scatter", args, at_step=world.job.step + 10))
+    else:
+        steer(user, "mud", "scatter", **args)
+    run_to(world, world.job.step + 60)
+    ended, reached = user.call(lambda run: run.history())[-1].outcome, world.job.step
+    assert (ended.status, ended.agreed) == ("partial", "applied") and ended.shortfall.straddling
+    checkpoints = world.job.checkpoints[0], world.job.checkpoints[-1]
+    for checkpoint in checkpoints:  # The first is from before the write, and the second from after it.
+        restart_ranks(world, checkpoint)
+        world.until(lambda: world.is_whole() and world.job.step > reached, "the run has not caught up", 120)
+        assert user.call(lambda run: run.history())[-1].outcome == ended

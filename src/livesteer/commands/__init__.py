@@ -14,6 +14,7 @@ from livesteer.commands import handlers, unstructured
 from livesteer.commands.handlers import Staged
 from livesteer.commands.outlines import Outline
 from livesteer.commands.resampling import CELLS, MEAN, MEANS, METHODS, SAMPLE
+from livesteer.commands.saved import checked_sizes
 from livesteer.commands.values import ADD, CHANGES, SET, limits
 from livesteer.model import crs, geojson, params
 from livesteer.model.coordinates import box, brief, coordinates
@@ -325,6 +326,9 @@ def _check_patches(spec: ObjectSpec, checked: dict[str, Any], uploaded: dict[str
         raise BadRequest(f"patches must have rows of {1 + 2 * spec.dim} whole numbers: a level, and then lo and hi")
     if checked.get("extent") is not None or "extent" in uploaded:
         raise BadRequest("each patch goes to its own place, so leave out extent")
+    if "patches" in checked:  # The ranks test one that is uploaded, before any command of its group runs.
+        grid = grid_of(spec).staggered(stagger_of(spec, checked["field"]))
+        checked_sizes(grid, checked["patches"], math.prod(uploaded.get("values") or checked["values"].shape))
 
 
 def _check_known(checked: dict[str, Any], uploaded: dict[str, tuple[int, ...]]) -> None:
@@ -421,5 +425,8 @@ def _check_values(how: str, name: str, field: Field, values: np.ndarray | float)
         raise BadRequest(f"{name} is {field.dtype}, in which {size:g} would become 0")
     if how == ADD:
         low, high, name = low - high, high - low, f"what is added to {name}"
+    elif np.dtype(field.dtype).kind == "f":  # A limit is stored rounded, and a gather gives that back.
+        stored = np.array([low, high], field.dtype).tolist()
+        low, high = min(low, stored[0]), max(high, stored[1])
     params.check_range(name, least, low, None, field.unit)
     params.check_range(name, most, None, high, field.unit)
