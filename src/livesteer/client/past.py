@@ -6,6 +6,7 @@ import csv
 import heapq
 import os
 from collections.abc import Awaitable, Callable, Mapping
+from itertools import pairwise
 from numbers import Integral, Real
 from operator import itemgetter
 from pathlib import Path
@@ -53,12 +54,20 @@ class Series:
         if self.ids is not None:
             components = list(np.ndindex(values.shape[2:]))
             self.columns = tuple(["_".join(map(str, (id, *at))) for id in self.ids.tolist() for at in components])
-        self._newest = newest
+        self._newest, self._moved_at = newest, filled[0].moved_at
+        for before, page in pairwise(filled):
+            if page.moved_at is not None or page.place != before.place:
+                self._moved_at = int(page.steps[0]) if page.moved_at is None else page.moved_at
 
     def to_xarray(self) -> Any:
         """A DataArray whose first dimension is `time`, with the steps and the view's own coordinates."""
         from livesteer.client import labelled
 
+        if self._moved_at is not None:
+            raise BadRequest(
+                f"the samples of {self.name!r} lie elsewhere before step {self._moved_at}, so no coordinates fit "
+                f"them all; ask for since_step={self._moved_at} or until_step={self._moved_at - 1}"
+            )
         return labelled.series_to_xarray(self, self._newest)
 
     def save(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:

@@ -86,6 +86,17 @@ def program_of(spec: ObjectSpec, text: str) -> bytes:
     return builder.program(builder.parse(text)).pack()
 
 
+def with_present_masks(spec: ObjectSpec, packed: bytes) -> bytes:
+    """A program that a monitor has stored, with the masks of this declaration in place of those of its own."""
+    program = Program.unpack(packed)
+    has_masks = _BLANK in program.numbers or any([it.valid for it in spec.fields.values()])
+    if not has_masks or not spec.fields.keys() >= set(program.inputs):
+        return packed
+    builder = _Builder(spec)
+    root, masks = builder.without_masks(builder.unpacked(program))
+    return packed if masks == _masks_of(spec, builder.fields_in(root)) else builder.program(root).pack()
+
+
 def is_blank(values: np.ndarray) -> np.ndarray:
     """Of floats of any size."""
     bits = f"u{values.itemsize}"
@@ -190,7 +201,8 @@ def _resolve(spec: ObjectSpec, text: Source) -> Formula:
         program = program_of(spec, text)
         return _formula(spec, program, program, Field(writable=False, derive=text))
     if text in spec.defined:
-        return _formula(spec, spec.defined[text], spec.defined[text], field)
+        program = with_present_masks(spec, spec.defined[text])
+        return _formula(spec, program, program, field)
     if field.expression:
         return _formula(spec, text, program_of(spec, field.expression), field)
     if _masks_of(spec, [text]):
@@ -250,7 +262,20 @@ class _Builder:
     def formula(self, formula: Formula) -> int:
         if not formula.program:
             return self._place("field", formula.source, FLOAT64)
-        program = Program.unpack(formula.program)
+        return self.unpacked(Program.unpack(formula.program))
+
+    def without_masks(self, root: int) -> tuple[int, list[str]]:
+        """Undo what `program` has added. Returns the term, and the masks' names in order."""
+        masks = set()
+        while (term := self._terms[root])[0] is Op.WHERE and self._terms[term[3]][1] == _BLANK:
+            masks.update(self.fields_in(term[1]))
+            root = term[2]
+        return root, sorted(masks)
+
+    def fields_in(self, root: int) -> list[str]:
+        return [self._terms[it][1] for it in self._needed(root) if self._terms[it][0] == "field"]
+
+    def unpacked(self, program: Program) -> int:
         slots = [self._place("field", *it) for it in zip(program.inputs, program.kinds, strict=True)]
         slots += [self._place("number", it, struct.unpack("d", it)[0]) for it in program.numbers]
         for op, *operands in program.operations:
@@ -337,8 +362,7 @@ class _Builder:
 
     def program(self, root: int, masks: Iterable[str] = (), blank: int | None = None) -> Program:
         terms = self._terms
-        read = [terms[it][1] for it in self._needed(root) if terms[it][0] == "field"]
-        for mask in sorted({*masks, *_masks_of(self._spec, read)}):
+        for mask in sorted({*masks, *_masks_of(self._spec, self.fields_in(root))}):
             blank = self._place("number", _BLANK, None) if blank is None else blank
             root = self._place(Op.WHERE, self.field(mask), root, blank)
         if not isinstance(terms[root][0], Op):

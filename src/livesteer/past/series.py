@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import zlib
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple, Protocol
 
@@ -12,8 +13,8 @@ from livesteer.model import point_rows
 from livesteer.model.errors import BadRequest
 from livesteer.past.owed import Last, Owed, after_last
 from livesteer.past.store import STEP_MAX, STEPS, VALUES, WHOLE, Store
-from livesteer.past.stretches import result_at
-from livesteer.wire import api
+from livesteer.past.stretches import Place, places_in, result_at
+from livesteer.wire import api, codec
 from livesteer.wire.past import Spans, Stretch
 
 PAGE_BYTES_MAX = 24 << 20
@@ -145,8 +146,29 @@ def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tupl
         series.unit, series.columns = shown[-1].form.unit, shown[-1].form.columns
     if request.values:
         series.values, series.mask, series.ids = _values(store, subject, shown)
-    has_newest = shown and request.values
-    return series, _reply_at(store, subject, shown[-1].attempt, series.steps.item(-1)) if has_newest else None
+    if not (shown and request.values):
+        return series, None
+    newest = _reply_at(store, subject, shown[-1].attempt, series.steps.item(-1))
+    if series.values.ndim > 1 and (place := Place.of(newest.result)) != Place():
+        series.place = zlib.crc32(encoded := codec.encode(place))
+        series.moved_at = _moved_at(store, subject, shown, encoded)
+    return series, newest
+
+
+def _moved_at(store: Store, subject: Subject, shown: list[Stretch], place: bytes) -> int | None:
+    """The step from which all these rows lie in this place, if an earlier one lies elsewhere."""
+    later = None
+    for stretch in reversed(shown):
+        steps = steps_of(stretch).tolist()
+        places: dict[int, bytes] = {}
+        for whole in store.read(subject.order, stretch.attempt, steps[0], steps[-1], WHOLE):
+            if not whole.form.lack:
+                places.update(zip(steps_of(whole).tolist(), places_in(whole), strict=True))
+        for step in reversed(steps):
+            if places[step] != place:
+                return later
+            later = step
+    return None
 
 
 def read_reply(store: Store, subject: Subject, request: api.ReadRecorded) -> api.Reply:

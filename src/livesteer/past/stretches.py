@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import Struct
 
 from livesteer.wire import codec
 from livesteer.wire.past import Due, Form, Stretch, Turn
@@ -25,6 +26,25 @@ class _Parted(NamedTuple):
     value: Any
     mask: Any
     rest: dict[str, Any]
+
+
+class Place(Struct, frozen=True):
+    """What a reply says of where its samples lie. The rest of that is in the record's own arguments."""
+
+    extent: Any = None
+    offset: Any = None
+    start: Any = None
+    end: Any = None
+
+    @classmethod
+    def of(cls, result: dict[str, Any]) -> Place:
+        return cls(*[result.get(it) for it in cls.__struct_fields__])
+
+
+def places_in(stretch: Stretch) -> list[bytes]:
+    """For each row, its encoded `Place`."""
+    rows = codec.decoder(list[tuple[int, Place]]).decode(zlib.decompress(stretch.rest))
+    return [codec.encode(place) for _, place in rows]
 
 
 def stretches(order: int, rows: Iterable[Row]) -> Iterator[Stretch]:

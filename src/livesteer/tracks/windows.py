@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import with_present_masks
 from livesteer.model.monitors import LIVE_MAX, Monitor, Monitors
 from livesteer.model.outlines import is_nested
 from livesteer.model.spec import ObjectSpec, Param
@@ -61,7 +62,7 @@ def plan_of(spec: ObjectSpec, args: dict[str, Any]) -> Plan:
     view = view_of(spec)
     checked = {name: args[name] if name in SHARED else it.default for name, it in view.params.items()}
     if "program" in args:
-        checked["field"] = bytes.fromhex(args["program"])
+        checked["field"] = with_present_masks(spec, bytes.fromhex(args["program"]))
     plan: Plan = view.lay_out(spec, checked | {"by_level": args["min_level"] > 0, "halved": staggered_axes(spec)}, 1)
     return plan
 

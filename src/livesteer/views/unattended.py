@@ -13,9 +13,10 @@ from msgspec.structs import replace
 
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import BadRequest
+from livesteer.model.outlines import is_nested
 from livesteer.model.release import PROTOCOL
 from livesteer.model.spec import Field, ObjectSpec
-from livesteer.model.view import Plan, View, load_view
+from livesteer.model.view import VIEW_ERRORS, Plan, View, load_view
 from livesteer.views import batch
 from livesteer.views.formats import QUESTION
 
@@ -58,6 +59,16 @@ def definitions_in(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
     texts = [it for it in args.values() if isinstance(it, str)]
     used = [name for name in spec.defined if any([name in text for text in texts])]
     return {name: [to_builtins(spec.fields[name]), spec.defined[name]] for name in used}
+
+
+def needs_outline(spec: ObjectSpec, view: str) -> bool:
+    """Whether the ranks must tell each other of their finer levels before they answer this view."""
+    if not (is_nested(spec) and view in spec.views):
+        return False
+    try:
+        return type(load_view(spec.views[view].path)).in_one_round is not View.in_one_round
+    except VIEW_ERRORS:  # It is the solver's own, and those do.
+        return True
 
 
 def plan_of(spec: ObjectSpec, order: dict[str, Any]) -> tuple[ObjectSpec, str, Plan]:

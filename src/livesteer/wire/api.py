@@ -496,6 +496,8 @@ class Series(Message):
     ids: Any = None  # These are the points that the second axis of `values` runs over, if it runs over points.
     run_id: str = ""  # These two are as in a Reply.
     parent_run_id: str = ""
+    place: int = 0  # A checksum of where the last row's samples lie, if its reply says.
+    moved_at: int | None = None  # The rows before this step lie elsewhere, since the object was declared again.
 
 
 class ListAlarms(Message):

@@ -24,7 +24,6 @@ from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import ALARM, DEFINE, ENTRY_BYTES_MAX, RECORD, TRACK, Command
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
 from livesteer.model.expressions import names_float32
-from livesteer.model.outlines import is_nested
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import VIEW_ERRORS, View, blame
 from livesteer.model.witnesses import witness_of
@@ -137,7 +136,7 @@ def _order(
     args = {"name": asked.name, "object": spec.name, "view": asked.view, "args": given} | more
     if defined := unattended.definitions_in(spec, given):
         args["defined"] = defined
-    if is_nested(spec) and type(view).in_one_round is not View.in_one_round:
+    if unattended.needs_outline(spec, asked.view):
         args["nested"] = True
     if len(codec.encode(args)) > ENTRY_BYTES_MAX:  # Planning it would hold the gateway up.
         raise BadRequest(f"the arguments of a {kind} may take {ENTRY_BYTES_MAX} bytes; simplify its polygons")

@@ -71,15 +71,15 @@ class _Beat(Struct, array_like=True):
 
 class _Members(Struct):
     orders: list[Monitor] = []
-    objects: dict[str, bool] = {}  # whether each has nested levels
-    basis: list[tuple[str, bytes]] = []  # their query keys and finer levels, when the questions were made
+    objects: dict[str, bool] = {}  # whether the ranks share the outline of each one's finer levels
+    revision: int = -1  # of the list of objects, when that was decided
+    basis: list[tuple[str, bytes | None]] = []  # their query keys and finer levels, when the questions were made
     has_laps: bool = False
     questions: bytes = b""
     indices: bytes = b""
 
     def add(self, order: Monitor) -> None:
         self.orders.append(order)
-        self.objects[order.object] = self.objects.get(order.object) or "nested" in order.args
         self.indices += order.index.to_bytes(8, "little")
 
 
@@ -246,10 +246,12 @@ class Recording(Duty):
         batches.answer_staged(node.board, node.outbox, asked, mark, find)
 
     def _ask(self, members: _Members, pieces_of: PiecesOf) -> bytes:
+        if members.revision != self.objects.revision:
+            members.revision, members.objects = self.objects.revision, self._which_need_outlines(members.orders)
         basis = []
         for name, is_nested in members.objects.items():
             key = self.objects.query_key(name)
-            basis.append((key, self._finer.of(name, pieces_of(key)) if is_nested else b""))
+            basis.append((key, self._finer.of(name, pieces_of(key)) if is_nested else None))
         if basis != members.basis or members.has_laps != self.laps.is_weighing:
             members.basis, members.has_laps = basis, self.laps.is_weighing
             by_object, questions = dict(zip(members.objects, basis, strict=True)), []
@@ -264,15 +266,31 @@ class Recording(Duty):
             self.laps.end(_first_nested(members).index)
         return members.questions
 
-    def _question(self, index: int, args: dict[str, Any], key: str, covering: bytes) -> bytes:
-        """Empty if it can't be planned. The gateways find the same, and say why."""
+    def _which_need_outlines(self, orders: list[Monitor]) -> dict[str, bool]:
+        """By object. It is the same on all ranks, since it goes by the declarations that they have compared."""
+        needs: dict[str, bool] = {}
+        specs = {name: self.objects.listed_spec(name) for name in {it.object for it in orders}}
+        for order in orders:
+            spec, views = specs[order.object], [args["view"] for _, args in parts_of(order.index, order.args)]
+            is_needed = any([unattended.needs_outline(spec, it) for it in views]) if spec else "nested" in order.args
+            needs[order.object] = needs.get(order.object) or is_needed
+        return needs
+
+    def _question(self, index: int, args: dict[str, Any], key: str, covering: bytes | None) -> bytes:
+        """Empty if it can't be planned. The gateways find the same, and say why.
+
+        There is no `covering` for a mesh that has gained levels, until the ranks have compared its new declaration.
+        """
         if question := unattended.question_in(args, index, key):
             return question
         try:
             if self._plans.get(index, ("", None))[0] != key:
                 self._plans[index] = key, unattended.plan_of(self.objects.by_query_key[key].spec, args)
             spec, path, plan = self._plans[index][1]
-            plan = load_view(path).in_one_round(spec, plan, covering)
+            needs_outline = unattended.needs_outline(spec, args["view"])
+            if needs_outline and covering is None:
+                return b""
+            plan = load_view(path).in_one_round(spec, plan, covering if covering and needs_outline else b"")
             return batches.pack(unattended.number_of(index, key), key, path, plan)
         except KeyboardInterrupt:
             raise
@@ -288,7 +306,8 @@ def _lap_key(placed: tuple[int, Monitor]) -> int:
 
 def _first_nested(members: _Members) -> Monitor:
     """The oldest for which the ranks must meet, or else the oldest."""
-    return next(it for it in members.orders if "nested" in it.args or not any(members.objects.values()))
+    meeting = [it for it in members.orders if members.objects[it.object]] or members.orders
+    return next((it for it in meeting if "nested" in it.args), meeting[0])
 
 
 def _time_has_come(beat: _Beat, time: float) -> bool:

@@ -19,6 +19,7 @@ from livesteer.rank.objects.unstructured import Unstructured
 from livesteer.wire import codec
 
 _BYTES_MAX = 60 << 20  # the list travels in one message of a link, with that of the nodes
+_decode_spec = codec.decoder(ObjectSpec).decode
 _WATCHED_STEPS = 1000  # The first watch ends once no mesh has changed for so many steps.
 
 
@@ -30,7 +31,7 @@ class Objects:
         self.by_query_key: dict[str, Steerable] = {}
         self.live_meshes: dict[str, LiveMesh] = {}  # by query key
         self.changed = self.unshown = False
-        self._rank, self._revision = rank, 0
+        self._rank, self.revision = rank, 0  # It counts the comparisons.
         self._query_keys: dict[str, str] = {}  # by name
         self._compared: dict[str, tuple[str, bytes]] = {}  # each one's kind and declaration, by name
         self._deleted: dict[str, bytes] = {}  # of those, since they were compared
@@ -70,6 +71,10 @@ class Objects:
         """Whether any rank had the object at the last comparison, and it has not been deleted since."""
         return name in self._compared
 
+    def listed_spec(self, name: str) -> ObjectSpec | None:
+        """Its declaration at the last comparison, which is the same on all ranks, even on those that lack it."""
+        return _decode_spec(self._compared[name][1]) if name in self._compared else None
+
     def list_orders(self, orders: Monitors) -> None:
         self._monitors = orders.revision, codec.encode(orders)
         self.unshown = True
@@ -84,7 +89,7 @@ class Objects:
 
     def compare(self, comm: Communicator, steered: bool) -> None:
         """Collective. Raises UsageError on all ranks if two declare an object differently, or the list is too long."""
-        self.changed, self.unshown, self._revision = False, True, self._revision + 1
+        self.changed, self.unshown, self.revision = False, True, self.revision + 1
         self._deleted = {}
         self._compared |= {it["name"]: (it["kind"], codec.encode(it)) for it in compare(comm, self.own.values())}
         if steered and (size := sum([len(spec) for _, spec in self._compared.values()])) > _BYTES_MAX:
@@ -133,6 +138,6 @@ class Objects:
         listed = {name: spec for name, (_, spec) in self._compared.items()}
         listed |= {name: codec.encode(spec) for name, spec in self._shown.items()}
         catalogue = Catalogue(
-            self._revision, tuple(listed.values()), tuple(self._deleted.values()), step, self._monitors
+            self.revision, tuple(listed.values()), tuple(self._deleted.values()), step, self._monitors
         )
         self.unshown = node is not None and not node.show(catalogue)
