@@ -113,7 +113,7 @@ An index can't say whether a reply shows a schedule's action, since an action ha
 
 The log's state keeps each such entry's boxes (`Deferred` in `log/acting.py`), for as long as it keeps its moves: at least the newest 4,096 schedules, and 32 writes of a parameter. A snapshot from before this change lacks those of its waiting schedules, so they count only where they were logged.
 
-A bare index has no step. To take the step of its entry would be safe, but once another user's schedule had acted, no fresh look could clear the conflict until somebody logged a command. So it takes the newest step that its sender has `seen`, and with none, only entries count.
+A bare index has no step. To take the step of its entry would be safe, but once another user's schedule had acted, no fresh look could clear the conflict until somebody logged a command. So it took the newest step that its sender had `seen`. That [lost writes](bugs/bug-1750-bare-index-overwrites-a-schedule.md), and it now takes its entry's.
 
 ### What is not known
 
@@ -134,7 +134,7 @@ And a cancel with no outcome was taken to apply, though the action can run first
 The first try named the cancel only while the action's own outcome was unknown too. The next look then came from a kept step three steps before the action, and conflicted again. With no cancel that can still happen, since a query waits for entries and not for actions.
 To raise the step in the client's `seen` would cure it, but a bare index would then pass on a retry with no look at all.
 
-A `set`, a `follow` or a `forget` with no outcome is still taken to apply. Otherwise a user who ends a forcing with `override` would be refused for the very next `set`.
+A `set`, a `follow` or a `forget` with no outcome is still taken to apply. Otherwise a user who ends a forcing with `override` would be refused for the very next `set`. [The ranks have the last word](bugs/bug-1752-forcing-ended-behind-a-rejected-command.md) on forcings.
 
 ### The cost
 

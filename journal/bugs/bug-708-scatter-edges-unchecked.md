@@ -13,9 +13,11 @@ At first each strip took its middle for the whole, and one case was wrong by 5% 
 
 **Cost.** A scatter over a triangle of 38,000 cells took about 6 ms, against 4.1 to 5.6. More scatters of terrain need `resample="surface"`.
 
-**What is left.** On an unstructured mesh, a polygon's edge is sampled, and only a cell that alone misplaces 0.1% is reported. No rank sees the whole edge, and the outcome must not depend on the placement.
-Errors under 1%, at an edge or in the rounding of an `add`, stay unreported, as the manual says. Nearly every sum of floats rounds.
-`tests/commands/test_small_losses.py` has an expected failure for each, which loses 0.5%.
+**A second fix.** That check was a prediction, and [it missed large losses](bug-1759-polygon-loses-its-source.md). [The loss is now measured](../measured-losses.md), and one under 1% is given in the `shortfall` of an `applied` outcome.
+Putting an edge's remainder into the neighbouring cells was proposed, and not built: it would write values that nobody sent, and the neighbour may be on another rank.
+
+**What is left.** Rounding by under 0.01% of an increment is not reported. Nearly every sum of floats rounds, and the field's type can't hold more. To measure that too makes a plain `add` to a float32 field five times as slow.
+`tests/commands/test_small_losses.py` has an expected failure for it.
 
 **Tighter limits were tried, and dropped.** There were 300 scatters of 20 by 20 values over random boxes of 200 to 600 cells a side, and 300 adds of 0.01 to 1 to float32 cells of 0 to 10.
 

@@ -6,6 +6,7 @@ import shapely
 
 from livesteer import Field
 from tests.commands.ranks import Ranks
+from tests.support import unmet
 
 WRITABLE = {"f": Field(writable=True)}
 
@@ -165,6 +166,19 @@ def test_a_source_that_is_finer_than_the_cells_is_not_rounded_away_in_silence(si
     outcome = write(mesh, value=source, how="add")
     assert all([(it == 1e5).all() for it in mesh.arrays])
     assert (outcome.status, outcome.shortfall.rounded) == ("partial", np.count_nonzero(signs))
+
+
+@unmet("bug 708: rounding by under 0.01% is not reported")
+def test_an_add_reports_the_faintest_rounding():
+    mesh = Boxes(HALVES, fill=1, dtype="float32")
+    assert write(mesh, "add", value=0.001).shortfall or mesh.arrays[0].item(0) == pytest.approx(1.001, 1e-12)
+
+
+@unmet("bug 1759: only the sum of all ranks' receipts shows such a loss")
+def test_a_loss_is_partial_though_a_node_is_not_heard():
+    ranks, region = MESHES["uniform"](None).ranks, polygon(shapely.box(51.2, 20, 61.2, 60))
+    receipt = ranks.receipt(ranks.command("write", field="f", value=[[1, -1]], region=region, how="add"))
+    assert receipt.outcome(whole=False).status == "partial"
 
 
 def test_a_write_that_arrives_whole_has_no_shortfall():
