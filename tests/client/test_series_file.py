@@ -312,3 +312,21 @@ def test_no_row_with_another_delimiter_is_taken_for_a_title(tmp_path, above, bel
 )
 def test_a_line_of_nothing_but_units_is_not_passed_over(tmp_path, text, units):
     assert [it.unit for it in read(tmp_path, text)] == units
+
+
+@pytest.mark.parametrize(
+    ("above", "units"),
+    [
+        ("# Column 1: time (min)\n# Column 2: inflow (m3/s)\ntime,inflow", ["min", "m3/s"]),
+        ("* COLUMN1=Time (min)\n* COLUMN2=Discharge (m3/s)", ["min", "m3/s"]),
+        ("* time (h)\ntime,inflow", ["h", ""]),
+        ("# Discharge [cfs]\ntime,inflow", ["", "cfs"]),
+        ("Inflow hydrograph (cfs)\ntime,inflow", ["", "cfs"]),
+        ("# h cfs\ntime,inflow", ["h", "cfs"]),
+        ("# Mill Bridge (UK), gauge(s) at datum (m), catchment (km2)\ntime,inflow", ["", ""]),
+        ("# Rain interval (min), converted from the record (cfs)\ntime (s),inflow (m3/s)", ["s", "m3/s"]),
+    ],
+)
+def test_a_unit_in_a_title_counts_for_a_column_that_states_none_and_could_have_it(above, units):
+    data = f"{above}\n0,10\n10,900\n".encode()
+    assert [it.unit for it in parse_series("a", data, "inflow", ("1", "2"), None, Cures(), ("s", "m3/s"))] == units
