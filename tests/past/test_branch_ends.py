@@ -11,7 +11,7 @@ from livesteer.client import branches
 from livesteer.tracks import interim
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, branch, end, pour, reach, resume, water
 from tests.simulator.world import World
-from tests.support.past.branches import stands
+from tests.support.past.branches import keep, kept, stands
 from tests.support.past.firm_monitors import day, order
 from tests.support.past.records import alarms, do, read, start
 from tests.support.simulator.tracks import SHAPE
@@ -42,18 +42,6 @@ def added(user, *add):
 
 def outcome(user, index):
     return user.call(lambda run: run.outcome(index, timeout=1))
-
-
-def keep(user, **keeping):
-    async def define(run):
-        await run.objects()
-        return (await (await run["sea"].track("peak", "h", shape=SHAPE, **keeping)).wait()).step
-
-    return user.call(define)
-
-
-def kept(user, **moment):
-    return user.call(lambda run: run["sea"].kept("peak", **moment))
 
 
 @pytest.mark.parametrize("depth", [1, 2])

@@ -7,15 +7,17 @@ firing acts is taken from the branch.
 from __future__ import annotations
 
 import os
+from contextlib import suppress
 from dataclasses import replace
 from random import Random
 
 import pytest
 
+from livesteer import SteeringError
 from livesteer.client import branches
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, branch, gateways, pour, reach, resume, water
 from tests.simulator.world import World
-from tests.support.past.branches import check_no_monitor_yields_to_the_budget_before_the_end, stands
+from tests.support.past.branches import check_no_monitor_yields_to_the_budget_before_the_end, keep, kept, stands
 from tests.support.past.records import do, read, start
 
 PROMPT_STEPS = 10  # as the manual has it
@@ -55,6 +57,8 @@ def inflows_of(record):
 class Study:
     """One branch after another, each of the last."""
 
+    ahead = 0  # A branch may end so many steps beyond its parent.
+
     def __init__(self, world, random):
         self.world, self.random, self.user, self.names = world, random, start(world), iter(range(1000))
         self.first = do(self.user, "record", "quay", *DEPTH).step
@@ -85,7 +89,7 @@ class Study:
         ran = [it for it in self.before if it.outcome and it.outcome.status == "applied"]
         ours = [it for it in ran if it.index > 1 and "alarm" not in it.command.args and it.command.name != "proceed"]
         self.skip = {it.index for it in random.sample(ours, min(len(ours), random.choice((0, 1, 2))))}
-        self.end = random.randint(self.first + 20, world.job.step)
+        self.parent_step, self.end = world.job.step, random.randint(self.first + 20, world.job.step + self.ahead)
         self.add = [self.addition(self.end) for _ in range(random.choice((0, 1, 4)))]
         first = min([self.end, *[it[0] for it in self.add], *[it.outcome.step for it in ran if it.index in self.skip]])
         start = random.choice([None, *[it for it in self.own_checkpoints() if it.step < first][-2:]])
@@ -140,7 +144,10 @@ class Study:
             assert series.values.tolist() == exact[record.outcome.step : end]
         is_changed = any([it[1][1] != "record" for it in self.add]) or self.skip
         if not is_changed:
-            assert [(it.index, it.outcome.step) for it in acted] == [
+            shared = [
+                it for it in acted if it.command.args["step"] + PROMPT_STEPS <= self.parent_step or it in inherited
+            ]
+            assert [(it.index, it.outcome.step) for it in (shared if self.ahead else acted)] == [
                 (it.index, it.outcome.step) for it in inherited if it not in by_people
             ]
         for alarm in [it for it in ran if it.command.name == "alarm"]:
@@ -175,6 +182,52 @@ def test_a_branch_has_the_commands_and_the_numbers_that_were_asked_for(seed):
             study.branch()
             study.check()
             study.go_on()
+
+
+class CrampedStudy(Study):
+    """Its branches may look ahead, and be branched where they stand. Schedules and maps fill the low caps."""
+
+    ahead = 80
+
+    def __init__(self, world, random):
+        super().__init__(world, random)
+        self.tracked_from = keep(self.user, keep_every=2)
+
+    def schedule_many(self):
+        """They set a gate that nothing reads, and are all due soon."""
+        for gate in range(12):
+            with suppress(SteeringError):
+                due = self.world.job.step + 10
+                self.user.call(
+                    lambda run, gate=gate, due=due: run.schedule("pond", "set", {"gate": 1.0 * gate}, at_step=due)
+                )
+        self.world.run(1.5)
+
+    def check(self):
+        self.has_crashed = False  # A branch waits for its gateway, so no crash excuses a late alarm.
+        super().check()
+        if any([it.command.name == "track" and it.outcome.status == "applied" for it in history(self.user)]):
+            for step in range(self.end - 1, self.tracked_from + 2, -17):
+                assert kept(self.user, at_step=step).step == step // 2 * 2
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PAST_SEEDS", "8"))))
+def test_branches_of_branches_lose_nothing_to_low_caps(seed, monkeypatch):
+    for module in ("state", "history"):
+        monkeypatch.setattr(f"livesteer.log.{module}.ACTIONS_MAX", 4)
+    random = Random(seed)
+    shape = replace(POND, toy=Timed, gateways=random.choice((1, 1, 3)), reduces=random.random() < 0.8)
+    with World(shape, seed) as world:
+        study = CrampedStudy(world, random)
+        study.live()
+        for _ in range(3):
+            with monkeypatch.context() as cramped:
+                cramped.setattr("livesteer.tracks.interim.WAITING_MAX", 6)
+                study.branch()
+            study.check()
+            if random.random() < 0.5:
+                study.go_on()
+                study.schedule_many()
 
 
 def test_no_monitor_yields_to_the_budget_before_the_end():

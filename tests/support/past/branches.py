@@ -5,6 +5,7 @@ from __future__ import annotations
 from tests.past.ponds import DEPTH, branch, resume
 from tests.support.past.firm_monitors import day, order
 from tests.support.past.records import alarms, do, read
+from tests.support.simulator.tracks import SHAPE
 
 
 def stands(world):
@@ -24,3 +25,15 @@ def check_no_monitor_yields_to_the_budget_before_the_end():
         user = resume(world, None)
         stands(world)
         assert alarms(user)[0].stopped_step is None and read(user).steps.tolist() == list(range(first, end))
+
+
+def keep(user, **keeping):
+    async def define(run):
+        await run.objects()
+        return (await (await run["sea"].track("peak", "h", shape=SHAPE, **keeping)).wait()).step
+
+    return user.call(define)
+
+
+def kept(user, **moment):
+    return user.call(lambda run: run["sea"].kept("peak", **moment))
