@@ -7,6 +7,7 @@ from itertools import accumulate, repeat
 
 import pytest
 
+import livesteer
 from livesteer.client import branches
 from livesteer.tracks import interim
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, branch, end, pour, reach, resume, water
@@ -196,3 +197,29 @@ def test_a_look_back_at_a_what_if_takes_commands_after_its_end():
         do(user, "proceed")
         reach(world, surge + 8)
         assert pour(user, inflow=0).step < surge + 15
+
+
+class Renewing(Pond):
+    """Its weir is deleted and declared again at step 60."""
+
+    def declare(self):
+        super().declare()
+        self.weir = self.steering.parameters("weir", crest=livesteer.Param(0.0), gate=livesteer.Param(0.0))
+
+    def between_steps(self):
+        super().between_steps()
+        if self.step == 60:
+            self.steering.delete("weir")
+            self.weir = self.steering.parameters("weir", crest=livesteer.Param(0.0), gate=livesteer.Param(0.0))
+
+
+def test_an_addition_is_for_the_object_that_has_its_name_at_its_step():
+    with World(replace(POND, toy=Renewing)) as world:
+        world.boot()
+        reach(world, 70)
+        alarm = {"name": "high", "view": "depth", "above": -1, "then": [("weir", "set", {"gate": 2.0})]}
+        add = added(world.user("ada").ready(), (10, ("weir", "set", {"crest": 7.0})), (10, ("pond", "alarm", alarm)))
+        branch(world, additions=add, until_step=40)
+        resume(world, None)
+        stands(world)
+        assert world.job.ranks[0].weir.values == {"crest": 7.0, "gate": 2.0}

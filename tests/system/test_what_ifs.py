@@ -274,12 +274,15 @@ def test_the_large_arrays_of_additions_are_checked_and_never_reach_the_parent(pa
         assert other["breach"].values().value["wind"] == pytest.approx(2 + other.status().time / 100_000, abs=1e-9)
 
 
-def test_one_from_the_beginning_is_refused_with_another_seed_until_its_note_is_removed(parent, tmp_path):
+def test_one_from_the_beginning_is_refused_with_another_seed_until_its_note_is_emptied(parent, tmp_path):
     what_if, solver = parent[1].branch(tmp_path / "seeded", until_step=5), [*SALTMARSH, *PROBLEM, "--seed", "77"]
     note = next(what_if.folder.glob("problem-*"))
-    with pytest.raises(LaunchError, match=f"differs from the parent in .*water.* remove {note}"), what_if.start(solver):
+    with pytest.raises(LaunchError, match=f"differs from the parent in .*water.* to {note}"), what_if.start(solver):
         pass
     note.unlink()
+    with pytest.raises(LaunchError, match="can't be compared with its parent"), what_if.start(solver):
+        pass
+    note.write_text("{}")
     with what_if.start(solver, timeout=TIMEOUT_S) as other:
         assert other.status().step == 5
 

@@ -26,7 +26,7 @@ def with_fields(saved: Outcome) -> Outcome:
 
 
 def by_name(command: Command, incarnations: Mapping[str, int]) -> Command:
-    """The same command, for the objects that now have those names. Those releases could miscount deletions."""
+    """The same command, for the objects that now have those names."""
     if name := name_in(command.key):
         return replace(command, key=f"{name}#{incarnations.get(name, 0)}")
     return replace(command, parts=tuple([by_name(it, incarnations) for it in command.parts]))

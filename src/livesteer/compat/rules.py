@@ -45,6 +45,8 @@ class Rules:
         self.measures_losses = self.vets_gathers = number >= 7
         # An array's extremes replace a cell that several polygons cover between them.
         self.unites_polygons = number >= 7
+        # A branch's addition is for the object that has its name at its step, whichever the parent had when asked.
+        self.additions_go_by_name = number >= 7
 
 
 rules_of = cache(Rules)

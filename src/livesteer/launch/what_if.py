@@ -30,7 +30,7 @@ _LOOK_S, _END_S = 0.1, 10.0
 _SEARCHED_MAX = 1000  # of the newest commands
 _BEYOND = (
     "the branch has been told to go on, so it can't stand at its end. Make the branch again, or read what it has kept "
-    "with livesteer.open, or go on with `livesteer run --resume`"
+    "with livesteer.open, or go on with `livesteer run --resume --dir FOLDER -- SOLVER`"
 )
 
 

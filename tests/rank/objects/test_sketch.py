@@ -44,7 +44,7 @@ def declare(steering, rank, ranks, state, width, ghosts, is_listed):
     cells = steering.unstructured("river", domain=(0, 0, COUNT, 1), fields={"depth": "m"})
     corners = [(x, y) for x in range(COUNT + 1) for y in (0, 1)]
     cells.set_topology(corners, [(2 * it, 2 * it + 2, 2 * it + 1) for it in range(COUNT)], ghost=~own)
-    cells["depth"] = state["depth"].copy
+    cells["depth"] = lambda: state["depth"].copy()
     defaults = {"gain": float(state["gain"][0]), "out": f"{id(state)}", "ranks": ranks, "wall_s": 0.0}
     knobs = steering.parameters("knobs", **{name: livesteer.Param(it) for name, it in defaults.items()})
     knobs["wall_s"] = time.perf_counter() % 1
@@ -70,9 +70,9 @@ def test_the_same_state_is_not_told_apart_by_its_division_or_its_rounding(monkey
     monkeypatch.setattr(sketch, "_BLOCK_VALUES", block)
     rounded = {name: it * (1 + RANDOM.normal(0, 1e-9, it.shape)) for name, it in STATE.items()}
     ours = sketched(rounded, *division)
-    assert sketch.differing(parents, ours) == []
+    assert sketch.differing(parents, ours) == sketch.not_compared(parents, ours) == []
     assert {name: sorted(it) for name, it in ours.items()} == {
-        "water": ["flux", "level", "owner", "rest"],
+        "water": ["flux", "level", "owner", "rest", "unbound"],
         "floats": ["", "velocity"],
         "river": ["depth"],
         "knobs": ["gain", "ranks", "wall_s"],
@@ -102,3 +102,12 @@ def test_the_same_values_in_other_places_are_told_apart(move):
 
 def test_a_parameter_counts_by_its_default_and_not_by_what_the_solver_reports_in_it():
     assert sketch.differing(sketched(STATE), sketched(STATE | {"gain": STATE["gain"] + 1e-3})) == ["knobs['gain']"]
+
+
+def test_a_field_that_only_the_parent_could_read_or_that_is_on_a_device_is_not_compared(monkeypatch):
+    whole, lacking = sketched(STATE), sketched(STATE | {"depth": None})
+    assert (sketch.not_compared(whole, lacking), sketch.not_compared(lacking, whole)) == (["river['depth']"], [])
+    monkeypatch.setattr(sketch, "Remote", np.ndarray)
+    on_device = sketched(STATE, ranks=2, width=12)
+    for pair in ((whole, on_device), (on_device, whole), (on_device, on_device)):
+        assert "water['level']" in sketch.not_compared(*pair) and not sketch.differing(*pair)

@@ -27,6 +27,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.compat.entries import by_name
 from livesteer.gateway.past.book import Book, Placed
 from livesteer.gateway.past.finishing import NO_CELL
 from livesteer.gateway.past.run_position import RunPosition
@@ -321,9 +322,11 @@ class Alarms:
         seen |= {"unit": watch.last.form.unit if watch.last else "", "problem": watch.problem}
         seen |= self._place_of(alarm, watch.tested_step or 0)
         command = Command("", GROUP, seen | {"steps_missed": watch.missed}, alarm.command.user, client)
-        command = replace(
-            command, parts=alarm.command.parts, note=alarm.command.note, format=FORMAT, logged_at=time.time()
-        )
+        parts = alarm.command.parts
+        if alarm.command.at_step is not None:  # An addition was checked against the parent's objects of a later step.
+            incarnations = {name: it.incarnation for name, it in self._run_state.specs.items()}
+            parts = by_name(alarm.command, incarnations).parts
+        command = replace(command, parts=parts, note=alarm.command.note, format=FORMAT, logged_at=time.time())
         for seq in range(1, api.PIPELINE_MAX):
             born = log.birth
             await self._book.follow_log()

@@ -1129,6 +1129,8 @@ class Commands:
         while additions and additions[0][0] <= last:
             index, command = additions.popleft()
             self._kinds.update(command.kinds)
+            if rules_of(command.format).additions_go_by_name:
+                command = old.by_name(command, self.incarnations)
             if command.key:
                 self._run_action(index, replace(command, parts=(command,)))
                 continue

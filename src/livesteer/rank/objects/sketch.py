@@ -9,14 +9,12 @@ from __future__ import annotations
 
 import math
 from collections.abc import Collection, Iterator
-from contextlib import suppress
 from numbers import Real
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from livesteer._native import without_traps
-from livesteer.model.errors import UsageError
 from livesteer.model.remote import Remote
 from livesteer.model.stacks import quietly
 from livesteer.rank.collectives.comm import Communicator
@@ -38,23 +36,36 @@ class Sketch(NamedTuple):
     owners: int  # The number of ranks if the values may depend on it, as when each rank has one of its own. Or else 0.
 
 
+# These stand for a field that some rank can't read in its own memory. They have no numbers, so they differ from none.
+_UNREADABLE, _ON_A_DEVICE = Sketch(0.0, 0.0, 0.0, -1), Sketch(0.0, 0.0, 0.0, -2)
+
+
+class _OnADevice(Exception):
+    """Nothing is fetched from a device until a client asks."""
+
+
 Sketches = dict[str, dict[str, Sketch]]  # by object, and then by field or parameter
 _Blocks = Iterator[tuple[np.ndarray, list[np.ndarray]]]  # Each has the angles along its axes, as (patches, cells).
 
 
 def of_all_ranks(comm: Communicator, objects: Collection[Steerable]) -> Sketches:
-    """Those of rank 0's objects. A field is left out if any rank can't read it in its own memory. Collective."""
+    """Those of rank 0's objects. Collective."""
     own = {it.spec.name: it for it in objects}
     listed = [(name, field) for name, it in own.items() for field in _names(it)]
     sketches: Sketches = {}
     for name, field in codec.decode(comm.broadcast(codec.encode(listed) if comm.rank == 0 else None, 0)):
         shares = np.full((comm.size, 4), np.inf)  # A communicator has no sum, so each rank fills in a row of its own.
         if (owner := own.get(name)) and (comm.rank == 0 if isinstance(owner, Parameters) else not _is_empty(owner)):
-            shares[comm.rank] = -np.inf
-            with suppress(Exception):  # Whoever asks for that field is told why.
+            try:
                 shares[comm.rank] = without_traps(quietly, (_share, _blocks(owner, field)))
+            except _OnADevice:
+                shares[comm.rank] = -np.inf
+            except Exception:  # Whoever asks for that field is told why.
+                shares[comm.rank, 0] = -np.inf
         comm.minimum(shares.reshape(-1))
-        if not np.isneginf(shares).any():
+        if (failed := np.isneginf(shares)).any():
+            sketches.setdefault(name, {})[field] = _ON_A_DEVICE if failed.all(1).any() else _UNREADABLE
+        else:
             shares = shares[np.isfinite(shares[:, 0])]
             (real, imaginary, squares), constants = shares[:, :3].sum(0).tolist(), shares[:, 3]
             owners = len(shares) * (len(set(constants[np.isfinite(constants)])) == len(shares))
@@ -64,7 +75,7 @@ def of_all_ranks(comm: Communicator, objects: Collection[Steerable]) -> Sketches
 
 
 def differing(first: Sketches, second: Sketches) -> list[str]:
-    """The fields and parameters that both have, and that differ by more than rounding."""
+    """The fields and parameters that both have read, and that differ by more than rounding."""
     names = []
     for name in sorted(first.keys() & second.keys()):
         pairs = {it: (Sketch(*first[name][it]), Sketch(*second[name][it])) for it in first[name] if it in second[name]}
@@ -72,9 +83,25 @@ def differing(first: Sketches, second: Sketches) -> list[str]:
         for field, (one, other) in pairs.items():
             apart = math.hypot(one.real - other.real, one.imaginary - other.imaginary)
             shows_ranks = one.owners and other.owners and one.owners != other.owners
-            if apart > _TOLERANCE * one.norm + floor and not shows_ranks:
-                names.append(f"{name}[{field!r}]" if field else f"the positions of {name}")
+            is_read = min(one.owners, other.owners) >= 0
+            if is_read and apart > _TOLERANCE * one.norm + floor and not shows_ranks:
+                names.append(_label(name, field))
     return names
+
+
+def not_compared(parents: Sketches, ours: Sketches) -> list[str]:
+    """The fields that either run has on a device, and those that only the parent could read."""
+    names = []
+    for name in sorted(parents.keys() & ours.keys()):
+        for field, own in ours[name].items():
+            theirs = Sketch(*parents[name].get(field, _UNREADABLE))
+            if _ON_A_DEVICE in (theirs, own) or own == _UNREADABLE != theirs:
+                names.append(_label(name, field))
+    return names
+
+
+def _label(name: str, field: str) -> str:
+    return f"{name}[{field!r}]" if field else f"the positions of {name}"
 
 
 def _names(owner: Steerable) -> list[str]:
@@ -99,7 +126,7 @@ def _blocks(owner: Any, field: str) -> _Blocks:
             yield block, [_angles(first + np.arange(block.size)[None], 0)]
     else:
         if isinstance(values := owner.array(field) if field else np.ones(len(owner.rows.ids)), Remote):
-            raise UsageError("nothing is fetched from a device until a client asks")
+            raise _OnADevice
         yield from _patches(owner, field, values) if isinstance(owner, Mesh) else _rows(owner, field, values)
 
 
