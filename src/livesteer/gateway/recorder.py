@@ -52,6 +52,7 @@ class Recorder:
         self._next = (0, -1)  # the first entry that has no outcome, and the step that it was logged after
         self._repeated = (0, -1)  # an attempt, and the last step that the entries from before it wait for
         self._repeated_index = 0  # the last of those entries
+        self._applied = (0, -1, 0)  # an attempt, a step of it, and the entries that it had applied by then
         self._awaiting = self._told = 0
         self._task = keep_running("saving outcomes", self._work)
 
@@ -253,8 +254,27 @@ class Recorder:
         if receipts and self._is_my_turn(receipts[-1]):
             await self._save(attempt, receipts, outcomes)
             self._wake.set()
+        if not receipts:
+            await self._note_repeats(attempt)
         if vitals.ended and log.saved >= vitals.applied and not log.sealed:
             await log.seal(attempt, run_state.step if run_state.step >= 0 else None)
+
+    async def _note_repeats(self, attempt: int) -> None:
+        """An inherited entry that ends as it did in the parent sends no receipt, and has been decided all the same.
+
+        One that ends otherwise sends a revision, which is given until the next step to arrive.
+        """
+        log, run_state = self._log, self.run_state
+        if not ((branching := log.branching) and branching.decided < branching.revisable and run_state.is_current):
+            return
+        before, now = self._applied, (attempt, run_state.step, min(run_state.applied, log.saved))
+        if run_state.paused or run_state.vitals.ended:
+            before = now
+        elif before[:2] == now[:2]:
+            return
+        self._applied = now
+        if before[0] == attempt and before[2] > branching.decided:
+            await log.note_decided(attempt, before[2])
 
     def _is_my_turn(self, last: Receipt) -> bool:
         """Once is enough, so the others give the gateway that acked a batch's last entry time to save its step."""

@@ -201,6 +201,8 @@ def begin(
     branching = Branching(
         parent, attempt, draft.head, revisable, changed_step, added_step, *ends, (whole or past).reached()
     )
+    if is_exact:
+        branching = replace(branching, decided=min(before.decided, last), decided_step=before.decided_step)
     ours = min(changed, math.inf if wish.until_step is None else wish.until_step + 1)
     control = draft.control
     draft.control = replace(

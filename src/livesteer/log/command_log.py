@@ -362,6 +362,9 @@ class CommandLog(Committed):
 
         return await self._enqueue(decide, alone=True, reserved=True)
 
+    async def note_decided(self, attempt: int, index: int) -> None:
+        await self._enqueue(lambda draft: draft.note_decided(attempt, index), reserved=True)
+
     async def list_checkpoints(self, attempt: int, checkpoints: Sequence[Checkpoint]) -> None:
         await self._enqueue(lambda draft: draft.list_checkpoints(attempt, checkpoints), reserved=True)
 

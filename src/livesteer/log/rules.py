@@ -18,7 +18,7 @@ from livesteer.log.conflicts import Guard, Referee
 from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Decision, Gap, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.cluster import Layout, Topology
-from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Checkpoint, Outcome, name_of, times_differ
+from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, RAN, Checkpoint, Outcome, name_of, times_differ
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 
 if TYPE_CHECKING:
@@ -247,7 +247,17 @@ class Draft:
                 planned = outcome.index in self.state.scheduled or outcome.index in self.state.actions
                 if outcome.status != "applied" and planned:  # An attempt that died had planned it.
                     self._save_action(replace(outcome, action=True))
+        ran = [it.step or 0 for it in outcomes if it.action and it.status in RAN]
+        ended = [it.index for it in outcomes if not (it.action or it.undecided) and it.index <= self.saved]
+        self.note_decided(attempt, max(ended, default=0), max(ran, default=-1))
         return self.saved
+
+    def note_decided(self, attempt: int, index: int, step: int = -1) -> None:
+        """A branch has run its entries up to this index, and its actions up to this step. Their outcomes now stand."""
+        self._fence(attempt)
+        if (it := self.control.branching) and it.revisable and self.saved <= it.inherited and attempt > it.attempt:
+            it = replace(it, decided=max(it.decided, index), decided_step=max(it.decided_step, step))
+            self.control = replace(self.control, branching=it)
 
     def skip(self, indices: set[int], cancelled: Iterable[int]) -> None:
         """A skipped schedule has no action. `cancelled` are the schedules that these entries had cancelled."""

@@ -317,6 +317,14 @@ class Branching(Struct, frozen=True, omit_defaults=True):
     until_time: float | None = None
     takes_over: bool = False
     parent_step: int | None = None  # The parent is known to have taken the steps up to this one. Format 6 doesn't say.
+    # This branch has decided the entries up to that index, and the actions up to that step. Those outcomes stand.
+    decided: int = 0
+    decided_step: int = -1
+
+    def has_decided(self, saved: Outcome) -> bool:
+        if saved.action:
+            return saved.step is not None and saved.step <= self.decided_step
+        return saved.index <= self.decided
 
     def has_reached_end(self, step: int, time: float | None, slack: float = 0.0) -> bool:
         """Only the ranks know a step's `slack`, which `slack_of` explains. Without it this may be false at the end."""

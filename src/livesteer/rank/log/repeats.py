@@ -1,6 +1,7 @@
 """What earlier attempts made of the commands that this one has yet to apply. It is the same on all ranks.
 
-An outcome is *firm*, and must come out the same again, unless a branch has changed the run or a replay may `revise` it.
+An outcome is *firm*, and must come out the same again, unless a replay may `revise` it, or a branch has changed the run
+and has yet to decide it.
 
 What `close()` applied came after all the solver's work at that step, so only `close()` repeats it (ending.py).
 
@@ -18,7 +19,7 @@ from itertools import islice
 
 from livesteer.compat.entries import with_fields
 from livesteer.compat.rules import Rules
-from livesteer.model.entries import RAN, Entry, Outcome, Script, held_until
+from livesteer.model.entries import RAN, Branching, Entry, Outcome, Script, held_until
 from livesteer.model.errors import UsageError
 from livesteer.rank.log.ledger import decode_command
 
@@ -36,7 +37,7 @@ class Repeats:
         self._index = applied + 1
         self._outcomes = {index: with_fields(it) for index, it in script.outcomes.items()}
         self._revise = frozenset(revise)
-        self._revisable = script.branching.revisable if script.branching else 0
+        self._branching = script.branching or Branching()
         self._times, self._unsure = deque(script.times), range(script.unsure[0], script.unsure[1] + 1)
         self._ran = deque(sorted((it.step or 0, it.index) for it in self.actions.values() if it.status in RAN))
         skipped = set(script.skipped)
@@ -108,10 +109,11 @@ class Repeats:
         return saved.action or saved.revised or saved.index not in self._unsure
 
     def is_firm(self, saved: Outcome) -> bool:
-        return self.binds(saved) and not self.may_revise(saved.index)
+        is_decided = self._branching.has_decided(saved) and saved.index not in self._revise
+        return self.binds(saved) and (is_decided or not self.may_revise(saved.index))
 
     def may_revise(self, index: int) -> bool:
-        return index <= self._revisable or index in self._revise
+        return index <= self._branching.revisable or index in self._revise
 
     def has_firm_step(self, action: Outcome, rules: Rules) -> bool:
         """Formats 1 and 2 kept no revisions, and an old closing's place is open, so actions among those may move."""
