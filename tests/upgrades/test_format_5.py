@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import json
 import subprocess
 import sys
 from pathlib import Path
@@ -17,7 +16,7 @@ from tests.log.released import tidal
 from tests.log.released.readings import read_past
 from tests.support import wait_until
 from tests.support.deployment import deployment
-from tests.support.log.released import adopted, read, unpack
+from tests.support.log.released import adopted, go_on, known_to, read, replayed, state_in, unpack
 
 CHECKPOINTS = ["", "plain1.json", "together2.json", "plain2.json"]  # The first two lie before the skipped command.
 
@@ -27,39 +26,11 @@ def saved(tmp_path: Path) -> Path:
     return unpack("format5.tar.gz", tmp_path) / "whole"
 
 
-def known_to(old, new):
-    """`new`, without the fields that have been added since the release."""
-    if isinstance(old, dict) and isinstance(new, dict):
-        return {name: known_to(old[name], it) for name, it in new.items() if name in old}
-    if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
-        return list(map(known_to, old, new))
-    return new
-
-
 def check_past(saved: Path, run) -> None:
     past, found = read(saved / "past.json"), read_past(run, read(saved / "closed2.json")["step"])
     assert found.keys() == past.keys()
     for name, old in past.items():
         assert known_to(old, found[name]) == old, name
-
-
-def state_in(path: Path) -> dict:
-    return {key: read(path)[key] for key in ("step", *tidal.STATE)}
-
-
-def replayed(log: Path, last_step: int, checkpoint: dict | None = None, **options) -> dict:
-    solver = tidal.Solver(checkpoint, replay=log, **options)
-    while solver.step < last_step:
-        solver.advance(last=solver.step + 1 == last_step)
-    solver.steering.close()
-    return json.loads(json.dumps(solver.state() | {"step": solver.step}))
-
-
-def go_on(start_cluster, saved: Path, checkpoint: str, folder: str = "run", ranks: int = 2):
-    command = [sys.executable, tidal.__file__, saved, checkpoint]
-    return start_cluster(
-        adopted(saved / folder), nodes=1, ranks=ranks, mpi=True, command=command, resume=True, budget=1.0
-    )
 
 
 @pytest.mark.parametrize("checkpoint", CHECKPOINTS)

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import json
 import re
+import sys
 import tarfile
 from collections import defaultdict
 from pathlib import Path
 
 from livesteer.launch.moving import adopt_log
 from livesteer.model.cluster import load_cluster
-from tests.log.released import solver
+from tests.log.released import solver, tidal
 from tests.ports import free_ports
 
 
@@ -32,3 +33,31 @@ def adopted(folder: Path) -> Path:
 
 def read(path: Path):
     return json.loads(path.read_text())
+
+
+def known_to(old, new):
+    """`new`, without the fields that have been added since the release."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        return {name: known_to(old[name], it) for name, it in new.items() if name in old}
+    if isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
+        return list(map(known_to, old, new))
+    return new
+
+
+def state_in(path: Path) -> dict:
+    return {key: read(path)[key] for key in ("step", *tidal.STATE)}
+
+
+def replayed(log: Path, last_step: int, checkpoint: dict | None = None, **options) -> dict:
+    solver = tidal.Solver(checkpoint, replay=log, **options)
+    while solver.step < last_step:
+        solver.advance(last=solver.step + 1 == last_step)
+    solver.steering.close()
+    return json.loads(json.dumps(solver.state() | {"step": solver.step}))
+
+
+def go_on(start_cluster, saved: Path, checkpoint: str, folder: str = "run", ranks: int = 2):
+    command = [sys.executable, tidal.__file__, saved, checkpoint]
+    return start_cluster(
+        adopted(saved / folder), nodes=1, ranks=ranks, mpi=True, command=command, resume=True, budget=1.0
+    )
