@@ -6,66 +6,24 @@ One that has MPI is run on three ranks.
 
 from __future__ import annotations
 
-import fcntl
 import os
 import re
 import shutil
 import subprocess
-from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 import pytest
 
-from tests.embed.support import HERE, SYSTEM_PATH, config, run
-from tests.support import ROOT, wait_until
+from tests.embed.support import run
+from tests.support import wait_until
+from tests.support.embed.amrex import built, needs_amrex
 
-GIVEN = os.environ.get("LIVESTEER_TEST_AMREX")
-AMREX = Path(GIVEN or ROOT / ".tools/amrex")
-QUIET = ("amrex.v=0", "amrex.signal_handling=0")
-LEVELS_INPUTS = """
-amr.n_cell = {cells}
-amr.max_level = 1
-amr.ref_ratio = 4
-amr.regrid_int = 2
-amr.blocking_factor = 4
-amr.max_grid_size = 8 16
-geometry.prob_hi = 1 1 1
-geometry.is_periodic = {periodic}
-"""
-
-pytestmark = pytest.mark.skipif(not GIVEN and not (AMREX / "installed").exists(), reason="AMReX needs conda-forge")
-
-
-class Programs(NamedTuple):
-    dye: list[str]
-    levels: list[str]
-    levels_dim: int
+pytestmark = needs_amrex
 
 
 @pytest.fixture(scope="module")
 def programs(tmp_path_factory):
-    """One build serves all of pytest's workers."""
-    base = tmp_path_factory.getbasetemp()
-    folder = (base.parent if "PYTEST_XDIST_WORKER" in os.environ else base) / "amrex"
-    folder.mkdir(exist_ok=True)
-    cmake = shutil.which("cmake", path=AMREX / "bin") or "cmake"
-    options = f"-DCMAKE_PREFIX_PATH={AMREX}", f"-Dlivesteer_DIR={config('--cmake-dir')[0]}"
-    options += (f"-DMPI_CXX_COMPILER={shutil.which('mpicxx', path=SYSTEM_PATH)}",)
-    options += (f"-DMPI_C_COMPILER={shutil.which('mpicc', path=SYSTEM_PATH)}",)
-    package = (AMREX / "lib/cmake/AMReX/AMReXConfig.cmake").read_text()
-    has_mpi = re.search(r"set\(AMReX_MPI +ON", package)
-    start = [shutil.which("mpiexec", path=SYSTEM_PATH), "-n", "3"] if has_mpi else []
-    dim = int(re.search(r"set\(AMReX_SPACEDIM .*(\d)\)", package)[1])
-    with open(folder / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (folder / "built").exists():
-            run(cmake, HERE / "amrex", *options, cwd=folder, CXXFLAGS="-Wall -Wextra -Werror")
-            run(cmake, "--build", ".", "--parallel", 2, cwd=folder)
-            (folder / "inputs").write_text(LEVELS_INPUTS.format(cells="16 " * dim, periodic="1 " * (dim - 1) + "0"))
-            (folder / "built").touch()
-    levels = [*start, str(folder / "levels"), str(folder / "inputs"), *QUIET]
-    return Programs([*start, str(folder / "example/dye"), *QUIET], levels, dim)
+    return built(tmp_path_factory)
 
 
 def read(folder, name, component=0, ghosts=0):
@@ -284,3 +242,89 @@ def test_a_restart_takes_edited_inputs_and_refuses_a_damaged_file(programs, tmp_
     assert done.returncode and "chk00002/Livesteer is damaged" in done.stderr
     ours.unlink()  # as in a checkpoint from before the solver had the adaptor
     assert time_at_4() == unedited
+
+
+def held(programs, start_cluster, folder, *inputs):
+    """The solver `habits`, which runs until it is stopped."""
+    (folder / "hold").touch()
+    return start(start_cluster, folder, [*programs.habits, *inputs])
+
+
+def traced(folder):
+    """The last step's time, sums of heat and place, power and ceiling."""
+    return list(map(float.fromhex, (folder / "trace").read_text().splitlines()[-1].split()))
+
+
+def test_after_write_sees_parameters_and_its_assignments_last_through_a_resume(programs, start_cluster, tmp_path):
+    cluster, client = held(programs, start_cluster, tmp_path)
+    with client:
+        client["inputs"].set(**{"heat ceiling": 7}).wait()
+        group = [("inputs", "set", {"power": 6}), ("amr", "add", {"field": "heat", "value": 1})]
+        assert client.command_all(group).wait().status == "applied"
+        assert client["inputs"].values().value["power"] == 3
+        saved = client["amr"].checkpoint().wait().step
+        assert "positive amr.regrid_int" in client["amr"].refine(region=(0, 0, 0.1, 0.1)).wait().error
+        client["amr"].stop().wait()
+        cluster.wait_simulation()
+    (tmp_path / "hold").unlink()
+    ended = traced(tmp_path)
+    steps = len((tmp_path / "trace").read_text().splitlines())
+    run(*programs.habits, f"amr.restart=chk{saved:05}", f"steps={steps}", cwd=tmp_path, **cluster.env())
+    assert traced(tmp_path) == ended and ended[3:] == [3, 7]
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_checkpoint_has_what_was_assigned_just_before_it_from_when_it_has_its_name(programs, tmp_path, is_killed):
+    command = [*programs.habits, "amr.check_file=saves/chk", "steps=5"]
+    assert bool(attempt([*command, "save_at=3", f"die={is_killed:d}"], tmp_path).returncode) == is_killed
+    run(*command, "amr.restart=saves/chk00003/", cwd=tmp_path)
+    assert traced(tmp_path)[3] == 0.25
+    assert is_killed or [it.name for it in (tmp_path / "saves").iterdir()] == ["chk00003"]
+
+
+def test_a_checkpoint_in_the_background_is_listed_once_it_is_whole_and_no_step_waits(programs, start_cluster, tmp_path):
+    (tmp_path / "stall").touch()
+    _, client = held(programs, start_cluster, tmp_path, "amrex.async_out=1", "save_at=3")
+    with client:
+        try:
+            step = client["inputs"].set(power=2).wait().step
+            wait_until(lambda: client["inputs"].values().step > step + 20)
+            assert not client.checkpoints()
+        finally:
+            (tmp_path / "stall").unlink()
+        (listed,) = wait_until(client.checkpoints)
+        assert listed.step == 3 and read(tmp_path / "chk00003", "SD_0_New_MF")
+
+
+def test_a_domain_that_moves_is_shown_and_written_where_it_is_now(programs, start_cluster, tmp_path):
+    cluster, client = held(programs, start_cluster, tmp_path, "move_int=100")
+    with client:
+        pause_at_multiple(client, 100)
+        step = advance(client, 12)  # It moves in the eleventh step of each hundred.
+        east = client.objects()["amr"].max("place")
+        assert east.position[0] == east.value == 1 + (step // 100 + 0.5) / 16
+        region = (east.value - 0.01, 0, east.value + 0.01, 1)
+        assert client["amr"].set("heat", -1, region=region).wait().status == "applied"
+        assert client["amr"].min("heat").position[0] == east.value
+        advance(client, 100)
+        assert client.objects()["amr"].add("heat", 5).wait().status == "applied"
+        last = finish(cluster, client)
+    (tmp_path / "hold").unlink()
+    ended = traced(tmp_path)
+    run(*programs.habits, "move_int=100", f"steps={last}", cwd=tmp_path, **cluster.env())
+    assert traced(tmp_path)[:4] == ended[:4]
+
+
+def test_a_window_that_moves_at_every_step_is_steered_in_its_own_frame(programs, start_cluster, tmp_path):
+    cluster, client = held(programs, start_cluster, tmp_path, "move_int=1", "rides=1")
+    with client:
+        east = client["amr"].max("place")
+        assert (east.position[0], east.value) == (31 / 32, 31 / 32 + east.step / 16)
+        assert client["amr"].stop().wait().status == "applied"
+        cluster.wait_simulation()
+
+
+def test_a_loop_that_goes_past_the_end_that_it_has_declared_is_not_cut_short(programs, tmp_path):
+    done = attempt([*programs.habits, "end=0.0625", "steps=20", "save_at=15"], tmp_path, LIVESTEER_CHECK="1")
+    assert not done.returncode and "the solver goes on without it" in done.stderr, done.stderr
+    assert len((tmp_path / "trace").read_text().splitlines()) == 20

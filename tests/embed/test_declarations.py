@@ -7,6 +7,9 @@ import subprocess
 
 import pytest
 
+from livesteer import BadRequest, UsageError
+from livesteer.embed import declarations
+from livesteer.model.params import check_range
 from tests.embed.support import HERE, config, run
 from tests.support import unmet
 from tests.support.embed.contracts import build_fortran
@@ -97,3 +100,14 @@ def test_a_point_set_in_fortran_has_only_its_own_ghosts(connect, flag):
 def test_a_handler_in_fortran_may_test_a_region_again(connect, flag):
     with connect("point_sets.f90", "gfortran", flag, *config("--fortran")) as client:
         assert [client["gauges"].tally().wait().pieces for _ in range(2)] == [2, 2]
+
+
+@pytest.mark.parametrize(("bounds", "sign"), [("low = 1e-300, high = 1", 1), ("low = -1, high = -1e-300", -1)])
+def test_a_float32_whose_range_leaves_out_zero_takes_nothing_that_becomes_zero(bounds, sign):
+    sized, plain = declarations.params(f"a = {{type = 'float32', {bounds}}}, b = {{type = 'float', {bounds}}}").values()
+    check_range("a", sign * 1e-40, sized.low, sized.high)
+    declarations.check_holds("float32", "a", sized, sign * 0.5)
+    with pytest.raises(BadRequest):
+        check_range("a", sign * 1e-50, sized.low, sized.high)
+    with pytest.raises(UsageError, match="declare it with type = 'float32'"):
+        declarations.check_holds("float32", "b", plain, sign * 0.5)

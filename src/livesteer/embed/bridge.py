@@ -103,6 +103,9 @@ class Bridge:
             if address:
                 c_int64.from_address(address).value = getattr(self._run, name)
 
+    def log_format(self, address: int) -> None:
+        c_int32.from_address(address).value = self._run.log_format
+
     def end_step(self, step: int, time: float, last: int, address: int, count: int) -> bool:
         """True if it has effects. The minima go to `address`. A solver with no reduction has a `count` of -1."""
         self._effects = NOTHING

@@ -29,6 +29,7 @@ class _Room(NamedTuple):
 
 
 _FLOAT32_MAX = float(np.finfo(np.float32).max)
+_FLOAT32_LEAST = float(np.finfo(np.float32).smallest_subnormal)
 _SIZED = {
     "int": _Room("int", -(2**31), 2**31 - 1),  # as C's int and Fortran's integer
     "int64": _Room("int", -(2**63), 2**63 - 1),
@@ -85,6 +86,8 @@ def check_holds(kind: str, name: str, param: Param, value: float) -> None:
         bound is not None and room.low <= bound <= room.high for bound in (param.low, param.high)
     ):
         raise UsageError(f"{name} may be given a value that does not fit in 32 bits; declare it with type = '{kind}'")
+    if kind == "float32" and _clear_of_zero(param) != param:
+        raise UsageError(f"{name} may be given a value that is 0 in 32 bits; declare it with type = '{kind}'")
     if math.isfinite(value) and not room.low <= value <= room.high:  # It was logged under another declaration.
         raise UsageError(f"{name} is {value}, which does not fit in 32 bits")
 
@@ -98,7 +101,17 @@ def _within(kind: str, name: str, param: Param) -> Param:
     high = room.high if param.high is None else min(param.high, room.high)
     if kind == "int" and isinstance(param.default, int) and not room.low <= param.default <= room.high:
         raise UsageError(f"{name}'s default does not fit in 32 bits; declare it with type = 'int64'")
-    return msgspec.structs.replace(param, low=low, high=high)
+    param = msgspec.structs.replace(param, low=low, high=high)
+    return _clear_of_zero(param) if kind == "float32" else param
+
+
+def _clear_of_zero(param: Param) -> Param:
+    """A range that leaves out 0 must also leave out the numbers that become 0 in a float32."""
+    if 0 < (param.low or 0) < _FLOAT32_LEAST:
+        return msgspec.structs.replace(param, low=_FLOAT32_LEAST)
+    if -_FLOAT32_LEAST < (param.high or 0) < 0:
+        return msgspec.structs.replace(param, high=-_FLOAT32_LEAST)
+    return param
 
 
 def _bounded(name: str, param: Param) -> Param:

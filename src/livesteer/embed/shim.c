@@ -124,16 +124,22 @@ static PyObject *ask(PyObject *module, PyObject *args) {
     return answer;
 }
 
-static struct proposal { livesteer_proposer function; void *data; double *values; size_t count; } proposal;
+/* The solver's function fills `trial`, a copy of `values`. Those may be its own dt, from which it works out the next. */
+static struct proposal { livesteer_proposer function; void *data; const double *values; double *trial; size_t count, room; bool has_run; } proposal;
 
-static int64_t run_proposal(void *unused) { return proposal.function(proposal.data, proposal.values); }
+static int64_t run_proposal(void *unused) {
+    size_t bytes = proposal.count * sizeof *proposal.trial;
+    if (proposal.room < proposal.count) proposal.trial = kept(realloc(proposal.trial, bytes)), proposal.room = proposal.count;
+    if ((proposal.has_run = bytes > 0)) memcpy(proposal.trial, proposal.values, bytes);
+    return proposal.function(proposal.data, proposal.trial);
+}
 
 /* propose() runs the function that livesteer_end_step was given, and gives its value, or a list unless there is one. */
 static PyObject *propose(PyObject *module, PyObject *unused) {
     if (call_back(run_proposal, NULL) < 0) return PY(PyErr_Format)(PY(PyExc_RuntimeError), "the proposal failed: %s", message);
-    if (proposal.count == 1) return PY(PyFloat_FromDouble)(*proposal.values);
+    if (proposal.count == 1) return PY(PyFloat_FromDouble)(*proposal.trial);
     PyObject *list = PY(PyList_New)((Py_ssize_t)proposal.count);
-    for (size_t at = 0; list && at < proposal.count; at++) PY(PyList_SetItem)(list, at, PY(PyFloat_FromDouble)(proposal.values[at]));
+    for (size_t at = 0; list && at < proposal.count; at++) PY(PyList_SetItem)(list, at, PY(PyFloat_FromDouble)(proposal.trial[at]));
     return list;
 }
 
@@ -361,13 +367,24 @@ int livesteer_progress(int64_t *step, int64_t *index) {
     return call("progress", "(KK)", AT(step), AT(index));
 }
 
+int livesteer_log_format(int *format) {
+    if (!format) return misuse("format is a null pointer");
+    *format = INT_MAX; /* A run that nobody steers repeats no log. */
+    return call("log_format", "(K)", AT(format));
+}
+
 int livesteer_end_step(int64_t step, double time, bool last, livesteer_proposer propose, void *data, double *values,
                        size_t count) {
     if (propose && count && !values) return misuse("values is a null pointer");
-    proposal = (struct proposal){propose, data, values, count};
-    if (!unsteered.is_on)
-        return noting_effects(collective("end_step", "(LdiKL)", (long long)step, time, last, AT(values), propose ? (long long)count : -1));
+    proposal = (struct proposal){propose, data, values, proposal.trial, count, proposal.room};
+    if (!unsteered.is_on) {
+        int code = collective("end_step", "(LdiKL)", (long long)step, time, last, AT(values), propose ? (long long)count : -1);
+        /* A solver that goes on after a handler's failure has this rank's own proposal. */
+        if (code < 0 && proposal.has_run) memcpy(values, proposal.trial, count * sizeof *values);
+        return noting_effects(code);
+    }
     if (propose && call_back(run_proposal, NULL) < 0) return livesteer_fail(*message ? message : "propose failed");
+    if (proposal.has_run) memcpy(values, proposal.trial, count * sizeof *values);
     int code = propose ? reduce_unsteered(values, count, &last) : LIVESTEER_OK;
     unsteered.step = step, has_effects = last;
     return code;

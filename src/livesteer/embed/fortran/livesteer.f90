@@ -174,7 +174,7 @@ contains
     integer, intent(in) :: step
     real(dp), intent(in) :: time
     procedure(proposing_one) :: propose
-    real(dp), intent(out), target :: value
+    real(dp), intent(inout), target :: value  ! `propose` may read its old number, which intent(out) would discard.
     logical, intent(in), optional :: last
     integer, intent(out), optional :: stat
     type(proposal), target :: own
@@ -188,7 +188,7 @@ contains
     integer, intent(in) :: step
     real(dp), intent(in) :: time
     procedure(proposing_many) :: propose
-    real(dp), intent(out), target, contiguous :: values(:)
+    real(dp), intent(inout), target, contiguous :: values(:)
     logical, intent(in), optional :: last
     integer, intent(out), optional :: stat
     type(proposal), target :: own

@@ -84,11 +84,14 @@ bool livesteer_steered(void);
 /* The last boundary's step, and the index of the command that is running. Either may be NULL.
  * Outside handlers, checks and reactions, the index is only for reports, and a replay may refuse it. */
 int livesteer_progress(int64_t *step, int64_t *index);
+/* In a handler, check or reaction: the format in which the command was logged, so that an old one can run as it did. */
+int livesteer_log_format(int *format);
 
 /* ---- The end of a step ---- */
 
 /* Fills `values` with this rank's numbers, such as its next time step, and returns 0 or livesteer_fail("why"). It runs
- * after the step's writes, and again if anything changes. So it must be safe to repeat, and must not communicate. */
+ * after the step's writes, and again if anything changes. So it must be safe to repeat, and must not communicate.
+ * `values` is a copy of livesteer_end_step's, which keep their old numbers until that returns. */
 typedef int64_t (*livesteer_proposer)(void *data, double *values);
 /* Applies the commands that are due, replaces the `count` values with their minima over all ranks, and shows the step.
  * Call it once for each accepted step, with a rising number, in place of the solver's own reduction. Collective.
@@ -299,6 +302,7 @@ static struct livesteer_exceptions : livesteer_unwinder {
 #define livesteer_saved(...) LIVESTEER_MUST(livesteer_saved(__VA_ARGS__))
 #define livesteer_checkpoint_together(...) LIVESTEER_MUST(livesteer_checkpoint_together(__VA_ARGS__))
 #define livesteer_progress(...) LIVESTEER_MUST(livesteer_progress(__VA_ARGS__))
+#define livesteer_log_format(...) LIVESTEER_MUST(livesteer_log_format(__VA_ARGS__))
 #define livesteer_end_step(...) LIVESTEER_MUST(livesteer_end_step(__VA_ARGS__))
 #define livesteer_on_access(...) LIVESTEER_MUST(livesteer_on_access(__VA_ARGS__))
 #define livesteer_agree(...) LIVESTEER_MUST(livesteer_agree(__VA_ARGS__))

@@ -5,17 +5,25 @@
 #define LIVESTEER_AMREX_H
 
 #include <AMReX_AmrCore.H>
+#include <AMReX_AsyncOut.H>
 #include <AMReX_MultiFabUtil.H>
 #include <AMReX_ParmParse.H>
 #include <AMReX_TagBox.H>
 
 #include <algorithm>
+#include <array>
+#include <chrono>
 #include <cmath>
+#include <cstring>
 #include <deque>
+#include <filesystem>
 #include <fstream>
 #include <functional>
+#include <future>
 #include <list>
 #include <map>
+#include <memory>
+#include <optional>
 #include <sstream>
 #include <string>
 #include <utility>
@@ -47,6 +55,9 @@ public:
     std::function<void(const std::string& field)> after_write;
     // One `refine` may ask for this many times the cells of level 0, so that a slip doesn't exhaust the memory.
     double refine_limit = 4;
+    // The mesh is declared anew whenever the domain moves, which refuses requests that are on their way. A code whose
+    // window moves every few steps gives a box of the domain's size here. Clients' positions then move with the window.
+    std::optional<amrex::RealBox> window_frame;
 
     explicit Steering(const amrex::AmrMesh& mesh) : mesh_(mesh) {}
     Steering(const Steering&) = delete;
@@ -77,7 +88,7 @@ public:
             it.ghosts = it.at(0).nGrowVect(), it.type = it.at(0).ixType();
         }
         std::map<std::string, double> inputs;
-        const std::string state = restart.empty() ? "" : load(restart + FILE_NAME, inputs);
+        const std::string state = restart.empty() ? "" : load(restart, inputs);
         const char* resume = state.empty() ? nullptr : state.data();
 #ifdef AMREX_USE_MPI
         must(livesteer_attach_mpi(amrex::ParallelDescriptor::Communicator(), resume, state.size(), nullptr));
@@ -87,8 +98,8 @@ public:
         // A run that nobody steers goes ahead, whatever its mesh is.
         if (const std::string why = livesteer_steered() ? obstacle() : ""; !why.empty()) refuse("this run cannot be steered: " + why);
         declare_mesh();
+        declare_callbacks();
         declare_parameters(inputs);
-        declare_commands();
     }
 
     // Ends a coarse step, when all levels are at `time`. It takes the place of the reduction of time steps:
@@ -97,20 +108,25 @@ public:
     StepEnd end_step(int64_t step, double time, bool last, const std::function<double(int level)>& stable_dt, amrex::Vector<amrex::Real>& dt) {
         const int count = mesh_.finestLevel() + 1;
         std::vector<double> least(count);
+        // The same reduction finds whether all ranks have finished writing a checkpoint in the background.
+        const bool is_writing = written_.valid();
+        const bool has_written = is_writing && written_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+        if (is_writing) least.push_back(0);
         std::function<void(double*)> propose = [&](double* values) {
             read_parameters();
             for (int level = 0; level < count; level++) values[level] = stable_dt(level);
+            if (is_writing) values[count] = has_written;
         };
-        for (const Parameter& it : parameters_)
-            if (it.get() != it.shown) must(livesteer_set(INPUTS, it.name.c_str(), it.get()));
+        catch_up();
         must(livesteer_end_step(step, time, last || is_stopping_, [](void* function, double* values) -> int64_t {
             return (*static_cast<decltype(propose)*>(function))(values), 0;
-        }, &propose, least.data(), count));
+        }, &propose, least.data(), least.size()));
+        if (is_writing && least.back() > 0) list_written();
         if (dt.size() < count) dt.resize(count);
-        std::copy(least.begin(), least.end(), dt.begin());
+        std::copy_n(least.begin(), count, dt.begin());
 
         const StepEnd end{livesteer_caused("checkpoint"), livesteer_caused("last")};
-        is_stopping_ = livesteer_caused("stop");
+        is_stopping_ = livesteer_caused("stop"), is_save_awaited_ = end.checkpoint;
         refinements_.remove_if([](Refinement& it) { return it.has_begun && --it.steps_left <= 0; });
         end.last ? close() : take_requests();
         return end;
@@ -123,32 +139,28 @@ public:
 
     // The last step does this itself. A loop that is left in any other way calls it, while the fields still exist.
     void close() {
-        if (std::exchange(is_closed_, true)) return;
+        if (is_closed_) return;
+        wait_for_checkpoint();
         take_requests();
+        catch_up();
+        is_closed_ = true;
         must(livesteer_close());
+        read_parameters();
         take_requests();
     }
 
     // Adds one file to a checkpoint's folder, which must exist. Call it after the step's end.
-    void save(const std::string& checkpoint) const {
-        const void* state;
-        size_t bytes;
-        must(livesteer_checkpoint_together(&state, &bytes));
-        if (amrex::ParallelDescriptor::MyProc() != 0) return;
-        std::ofstream file(checkpoint + FILE_NAME, std::ios::binary);
-        file.precision(17);
-        file << FILE_MARK << '\n' << parameters_.size() << ' ' << refinements_.size() << ' ' << bytes << '\n';
-        for (const Parameter& it : parameters_) file << it.name << ' ' << it.input << '\n';
-        for (const Refinement& it : refinements_) {
-            for (double corner : it.bounds) file << corner << ' ';
-            file << it.level << ' ' << it.steps_left << ' ' << it.has_begun << '\n';
-        }
-        file.write(static_cast<const char*>(state), bytes).flush();
-        if (!file) refuse("cannot write " + checkpoint + FILE_NAME);
-    }
+    void save(const std::string& checkpoint) const { self_.write(checkpoint + FILE_NAME); }
 
-    // Says that the checkpoint's folder is whole, so that a branch can start from it.
-    void saved(const std::string& checkpoint) const { must(livesteer_saved(checkpoint.c_str())); }
+    // Says that the solver has written the checkpoint's folder, so that a branch can start from it.
+    // With amrex.async_out it is listed at the first step by which AMReX has finished, unless a client is waiting.
+    void saved(const std::string& checkpoint) const {
+        if (!livesteer_steered() || !amrex::AsyncOut::UseAsyncOut()) return must(livesteer_saved(checkpoint.c_str()));
+        const auto written = std::make_shared<std::promise<void>>();
+        self_.written_ = written->get_future(), self_.unlisted_ = checkpoint;
+        amrex::AsyncOut::Submit([written] { written->set_value(); });  // AMReX's thread does its jobs in order.
+        if (is_closed_ || is_save_awaited_) self_.wait_for_checkpoint();
+    }
 
     // Tags the regions that clients want refined. Each tag stands for `coarsening` cells of the level.
     void tag(int level, amrex::TagBoxArray& tags, const amrex::IntVect& coarsening) {
@@ -159,6 +171,8 @@ public:
     }
 
 private:
+    template <class Base> friend class SteeredAmr;
+
     static constexpr int DIM = AMREX_SPACEDIM;
     static constexpr bool IS_DOUBLE = std::is_same_v<amrex::Real, double>;
     static constexpr const char *MESH = "amr", *INPUTS = "inputs", *FILE_NAME = "/Livesteer", *FILE_MARK = "livesteer amrex 1";
@@ -176,7 +190,7 @@ private:
         std::string name, options;
         std::function<double()> get;
         std::function<void(double)> set;
-        double input = 0, shown = 0;  // The variable's value when the program started, and when it was last read.
+        double input = 0, shown = 0;  // The variable's value when the program started, and when it was last read or shown.
     };
     struct Refinement {
         double bounds[2 * DIM];
@@ -184,15 +198,41 @@ private:
         bool has_begun;  // Its steps count from the first regrid of level 0, so that it can't end before one.
     };
 
+    Steering& self_ = *this;  // Solvers save from their own const functions.
     const amrex::AmrMesh& mesh_;
     std::deque<Field> fields_;  // Reactions point at these.
     std::vector<Parameter> parameters_;
     std::list<Refinement> refinements_;
     std::vector<std::pair<amrex::BoxArray, amrex::DistributionMapping>> layout_;  // as last given to Livesteer
-    bool is_stopping_ = false, is_closed_ = false;
+    std::array<double, 2 * DIM> domain_{};  // These two are as last declared.
+    amrex::Box cells_;
+    std::function<void(const std::string& field)> fill_ghosts_;  // An Amr code's, for those that lie outside each level.
+    std::future<void> written_;  // It is valid while the checkpoint `unlisted_` is being written in the background.
+    std::string unlisted_;
+    bool regrids_ = true, has_moved_ = false, is_stopping_ = false, is_closed_ = false, is_save_awaited_ = false;
 
     // This has an effect only if the solver has defined LIVESTEER_CHECK_ERRORS.
     static void must(int code) { livesteer_must(code, __FILE__, __LINE__); }
+
+    // Commands that release 0.3.0 or an earlier one logged are repeated as they ran.
+    static bool is_logged_since_0_4() {
+        int format = 0;
+        must(livesteer_log_format(&format));
+        return format >= 7;
+    }
+
+    static bool is_same(double one, double other) { return !std::memcmp(&one, &other, sizeof one) || (std::isnan(one) && std::isnan(other)); }
+
+    // Tells Livesteer what the solver has changed since it last had control.
+    void catch_up() {
+        show_parameters();
+        if (is_closed_ || (domain_ == present_domain() && cells_ == mesh_.Geom(0).Domain())) return;
+        must(livesteer_delete(MESH));  // An object's domain is fixed, so a mesh that has moved is a new object.
+        declare_mesh();
+        if (!std::exchange(has_moved_, true) && livesteer_steered())
+            amrex::Print(amrex::ErrorStream()) << "livesteer: the domain has moved, so amr is a new object at each move; "
+                                                  "if it moves often, set steering.window_frame\n";
+    }
 
     template <class T> static Levels by_level(T&& levels) {
         if constexpr (std::is_invocable_v<T, int>) return std::forward<T>(levels);
@@ -223,11 +263,16 @@ private:
 
     // ---- The mesh ----
 
+    std::array<double, 2 * DIM> present_domain() const {
+        std::array<double, 2 * DIM> domain;
+        const amrex::RealBox box = window_frame.value_or(mesh_.Geom(0).ProbDomain());
+        for (int axis = 0; axis < DIM; axis++) domain[axis] = box.lo(axis), domain[DIM + axis] = box.hi(axis);
+        return domain;
+    }
+
     void declare_mesh() {
-        const amrex::Geometry& geometry = mesh_.Geom(0);
-        const amrex::IntVect cells = geometry.Domain().length();
-        double domain[2 * DIM];
-        for (int axis = 0; axis < DIM; axis++) domain[axis] = geometry.ProbLo(axis), domain[DIM + axis] = geometry.ProbHi(axis);
+        domain_ = present_domain(), cells_ = mesh_.Geom(0).Domain();
+        const amrex::IntVect cells = cells_.length();
         std::string ratios, tables;
         for (int level = 0; level < mesh_.maxLevel(); level++) ratios = joined(ratios, by_axis(mesh_.refRatio(level)));
         for (Field& it : fields_) {
@@ -237,10 +282,15 @@ private:
             tables = joined(tables, "'" + it.name + "' = {" + joined(table, it.options) + "}");
         }
         const std::string options = joined("nested = true", ratios.empty() ? "" : "ratio = [" + ratios + "]");
-        must(livesteer_mesh(MESH, DIM, domain, cells.begin(), mesh_.maxLevel() + 1, nullptr, 0, tables.c_str(), options.c_str()));
+        must(livesteer_mesh(MESH, DIM, domain_.data(), cells.begin(), mesh_.maxLevel() + 1, nullptr, 0, tables.c_str(), options.c_str()));
+        layout_.clear();
         lay_out();
-        must(livesteer_on_access([](void* self) -> int64_t { return static_cast<Steering*>(self)->lay_out(), 0; }, this));
         must(livesteer_binder(MESH, [](void* self) { return static_cast<Steering*>(self)->bind(); }, this));
+        declare_commands();
+    }
+
+    void declare_callbacks() {
+        must(livesteer_on_access([](void* self) -> int64_t { return static_cast<Steering*>(self)->lay_out(), 0; }, this));
         for (Field& it : fields_)
             if (it.is_writable) {
                 must(livesteer_react(("wrote_" + it.name).c_str(), [](void* field) -> int64_t {
@@ -329,7 +379,12 @@ private:
             }
             coarse.FillBoundary(mesh_.Geom(level).periodicity());
         }
-        if (after_write) after_write(field.name);
+        if (fill_ghosts_) fill_ghosts_(field.name);
+        if (!after_write) return;
+        const bool shares_parameters = is_logged_since_0_4();
+        if (shares_parameters) read_parameters();
+        after_write(field.name);
+        if (shares_parameters) show_parameters();
     }
 
     // ---- Parameters ----
@@ -345,9 +400,15 @@ private:
         }
         must(livesteer_parameters(INPUTS, tables.c_str(), inputs.size(), inputs.data(), nullptr));
         for (const Parameter& it : parameters_)
-            if (auto earlier = earlier_inputs.find(it.name); earlier != earlier_inputs.end() && earlier->second != it.input)
+            if (auto earlier = earlier_inputs.find(it.name); earlier != earlier_inputs.end() && !is_same(earlier->second, it.input))
                 must(livesteer_set(INPUTS, it.name.c_str(), it.input));
         read_parameters();
+    }
+
+    // Passes on what the solver has assigned.
+    void show_parameters() {
+        for (Parameter& it : parameters_)
+            if (!is_same(it.get(), it.shown)) must(livesteer_set(INPUTS, it.name.c_str(), it.shown = it.get()));
     }
 
     void read_parameters() {
@@ -381,8 +442,9 @@ private:
         must(livesteer_get_int32(LIVESTEER_ARGUMENTS, "steps", &it.steps_left));
         for (int axis = 0, axes = int(count) / 2; axis < DIM; axis++) {
             const double low = mesh_.Geom(0).ProbLo(axis), high = mesh_.Geom(0).ProbHi(axis);
-            it.bounds[axis] = axis < axes ? std::clamp(given[axis], low, high) : low;
-            it.bounds[DIM + axis] = axis < axes ? std::clamp(given[axes + axis], low, high) : high;
+            const double shift = low - domain_[axis];  // It is 0 unless there is a `window_frame`.
+            it.bounds[axis] = axis < axes ? std::clamp(given[axis] + shift, low, high) : low;
+            it.bounds[DIM + axis] = axis < axes ? std::clamp(given[axes + axis] + shift, low, high) : high;
         }
         return it;
     }
@@ -399,6 +461,8 @@ private:
     }
 
     int64_t check_refinement() const {
+        if (!regrids_ && is_logged_since_0_4())
+            return livesteer_fail("this run's grids don't follow tags; that needs a positive amr.regrid_int, and no amr.regrid_file");
         const Refinement it = requested();
         const double cells = cells_of(it, it.level).d_numPts(), most = refine_limit * mesh_.Geom(0).Domain().d_numPts();
         if (cells <= most) return cells > 0 && amrex::ParallelDescriptor::MyProc() == 0;
@@ -413,22 +477,66 @@ private:
         while (mesh_.maxLevel() > 0 && livesteer_next_request(MESH, "refine")) refinements_.push_back(requested());
     }
 
-    // Reads what `save` wrote, and returns Livesteer's own state. A checkpoint from before the adaptor has no such file.
-    std::string load(const std::string& path, std::map<std::string, double>& inputs) {
+    // ---- Checkpoints ----
+
+    // Where the file of a checkpoint waits while AMReX writes the folder under another name.
+    static std::string beside(const std::string& checkpoint) {
+        const std::filesystem::path folder = (std::filesystem::path(checkpoint) / "").parent_path();
+        return folder.parent_path() / ("." + folder.filename().string() + ".Livesteer");
+    }
+
+    void list_written() {
+        written_ = {};
+        must(livesteer_saved(unlisted_.c_str()));
+    }
+
+    void wait_for_checkpoint() {
+        if (!written_.valid()) return;
+        written_.wait();
+        amrex::ParallelDescriptor::Barrier();
+        list_written();
+    }
+
+    void write(const std::string& path) {
+        wait_for_checkpoint();  // Livesteer can list only the last one that was taken.
+        catch_up();
+        const void* state;
+        size_t bytes;
+        must(livesteer_checkpoint_together(&state, &bytes));
+        if (amrex::ParallelDescriptor::MyProc() != 0) return;
+        std::ofstream file(path, std::ios::binary);
+        file.precision(17);
+        file << FILE_MARK << '\n' << parameters_.size() << ' ' << refinements_.size() << ' ' << bytes << '\n';
+        for (const Parameter& it : parameters_) file << it.name << ' ' << it.input << '\n';
+        for (const Refinement& it : refinements_) {
+            for (double corner : it.bounds) file << corner << ' ';
+            file << it.level << ' ' << it.steps_left << ' ' << it.has_begun << '\n';
+        }
+        file.write(static_cast<const char*>(state), bytes).flush();
+        if (!file) refuse("cannot write " + path);
+    }
+
+    // Reads what `write` wrote, and returns Livesteer's own state. A checkpoint from before the adaptor has no such file.
+    std::string load(const std::string& checkpoint, std::map<std::string, double>& inputs) {
         amrex::Vector<char> whole;
+        std::string path = checkpoint + FILE_NAME;
         amrex::ParallelDescriptor::ReadAndBcastFile(path, whole, false);
+        if (whole.empty()) amrex::ParallelDescriptor::ReadAndBcastFile(path = beside(checkpoint), whole, false);
         if (whole.empty()) return "";
         std::istringstream file(std::string(whole.begin(), whole.end() - 1));  // AMReX appends a zero.
-        std::string mark, name, value;
+        std::string mark, line;
         size_t parameters = 0, refinements = 0, bytes = 0;
-        std::getline(file, mark) >> parameters >> refinements >> bytes;
-        while (parameters-- && file >> name >> value) inputs[name] = std::strtod(value.c_str(), nullptr);
+        (std::getline(file, mark) >> parameters >> refinements >> bytes).ignore();
+        while (parameters-- && std::getline(file, line)) {
+            const size_t space = line.rfind(' ');  // A name may have spaces too.
+            inputs[line.substr(0, space)] = std::strtod(line.c_str() + space + 1, nullptr);
+        }
         while (refinements-- && file) {
             Refinement& it = refinements_.emplace_back();
             for (double& corner : it.bounds) file >> corner;
-            file >> it.level >> it.steps_left >> it.has_begun;
+            (file >> it.level >> it.steps_left >> it.has_begun).ignore();
         }
-        const std::string state(std::istreambuf_iterator<char>(file.ignore()), {});
+        const std::string state(std::istreambuf_iterator<char>{file}, {});
         if (!file || mark != FILE_MARK || state.size() != bytes) refuse("" + path + " is damaged, or from a later release");
         return state;
     }
