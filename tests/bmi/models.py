@@ -151,3 +151,11 @@ def raster(values=DEPTHS, **habits):
         "grid_origin": lambda *_: np.array([200, 500]),
     }
     return SimpleNamespace(**{f"get_{name}": it for name, it in (functions | habits).items()})
+
+
+class Growing(Zoo):
+    """Its `total` has a second value while it rains hard."""
+
+    def update(self):
+        self.time += 1
+        self.values["total"] = np.ones(2 if self.values["rain"] > 5 else 1)

@@ -274,3 +274,26 @@ def test_a_closed_branch_keeps_the_step_at_which_it_stood(tmp_path):
     what_if.start([sys.executable, "-m", "livesteer.bmi", *model], timeout=60).close()
     with livesteer.open(tmp_path / "back") as ended:
         assert ended["grid0"].kept("peak").step == end + 1
+
+
+def test_a_resume_goes_past_the_stop_that_ended_the_run(tmp_path):
+    with steered(tmp_path, ZOO, "zoo"):
+        pass
+    end = pickle.loads((tmp_path / "zoo").read_bytes())["time"] + 20
+    assert start(tmp_path, "--resume", "--until", str(end), ZOO, "zoo").wait(120) == 0
+    assert pickle.loads((tmp_path / "zoo").read_bytes())["time"] == end
+
+
+def test_a_scalar_that_grows_has_no_value_until_it_shrinks_and_the_run_goes_on(tmp_path):
+    model = "tests.bmi.models:Growing"
+    with steered(tmp_path, model, "zoo") as run:
+        run["inputs"].set(rain=6).wait()
+        wait_until(lambda: run["outputs"].values().value == {"total": None})
+        wait_until(lambda: any("total is not shown: it had one value" in it for it in run.status().problems))
+        saved = run.save().wait(30)
+        step = run["inputs"].set(rain=1).wait().step
+        wait_until(lambda: run["outputs"].values().value == {"total": 1} and not run.status().problems)
+        what_if = run.branch(tmp_path / "back", until_step=step + 2)
+    assert what_if.checkpoint_step == saved.step
+    with what_if.start([sys.executable, "-m", "livesteer.bmi", model, tmp_path / "zoo"]) as other:
+        assert np.ravel(other["outputs"].values().value["total"]).tolist() == [1]

@@ -70,6 +70,7 @@ def steer(
     with attach(resume=resume) as steering:
         updates = _updates_of_run(updates, steering.attempt)
         stops = steering.parameters("job").request(lambda target: None, name="stop", effects=("stop",))
+        is_stopping = False  # It follows the effect, since a resume queues a logged stop again but gives no effect.
         scalars: list[Scalars] = []
         used_at = 0  # Steering has last used the model at this step, and its commands may have changed any variable.
 
@@ -98,9 +99,12 @@ def steer(
                 time.sleep(max(began + pace - time.monotonic(), 0.0))
             if step == first:  # Some models give their variables their sizes only now.
                 scalars = declare(steering, model, say, crs=crs, time_unit=unit_from(model, "get_time_units"))
-            is_last, sigterm.may_wait = clock.is_over or bool(stops) or sigterm.is_waiting, True
+            is_last, sigterm.may_wait = clock.is_over or is_stopping or sigterm.is_waiting, True
             with suppress(ModelRefused):  # That command has failed, and the run goes on.
-                if CHECKPOINT in steering.end_step(step, clock.now, finish, last=is_last)[1]:
+                effects = steering.end_step(step, clock.now, finish, last=is_last)[1]
+                is_stopping = "stop" in effects
+                stops.clear()
+                if CHECKPOINT in effects:
                     _save(steering, model, updates)
             sigterm.may_wait = False
             if clock.is_over and not math.isclose(clock.now, clock.end):
@@ -131,7 +135,11 @@ def main(model: str, config: str, **options: Any) -> None:
         initialize, finalize = made.initialize, made.finalize
     except (ImportError, AttributeError, TypeError, ValueError) as error:
         raise click.ClickException(f"cannot make a BMI model of {model!r}: {error}; name it as MODULE:CLASS") from error
-    if saved := checkpoints.of_branch(type(made)):
+    try:
+        saved = checkpoints.of_branch(type(made))
+    except UsageError as error:
+        raise click.ClickException(str(error)) from error
+    if saved:
         made, finalize = saved.model, saved.model.finalize
         options |= {"updates": saved.updates, "resume": saved.steering}
     else:

@@ -5,12 +5,16 @@ from __future__ import annotations
 import os
 import pickle
 import secrets
+from array import array
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 
+from livesteer.model import provenance
 from livesteer.model.errors import UsageError
+
+byte_bounds = getattr(np.lib, "array_utils", np).byte_bounds  # NumPy 2 has moved it.
 
 
 class Saved(NamedTuple):
@@ -20,16 +24,52 @@ class Saved(NamedTuple):
 
 
 class _Pickler(pickle.Pickler):
-    kind: type  # The model's class is left to the loader, since wrappers make theirs inside a function.
+    """Arrays that share memory still do once they are loaded. Pickling alone would give each a copy of its own."""
+
+    def __init__(self, file: BinaryIO, kind: type) -> None:
+        super().__init__(file)
+        self._kind = kind  # The model's class is left to the loader, since wrappers make theirs inside a function.
+        self._copied: dict[int, np.ndarray] = {}  # by identity, the arrays that are pickled with their values
+        self._blocks: dict[int, np.ndarray] = {}  # by the identity of a masked array that owns memory, a plain view
 
     def persistent_id(self, it: Any) -> str | None:
-        return "model" if it is self.kind else None
+        return "model" if it is self._kind else None
 
     def reducer_override(self, it: Any) -> Any:
-        """A view stays a view. Pickling would make it a copy, which the model's writes would no longer reach."""
-        if type(it) is not np.ndarray or type(base := it.base) is not np.ndarray or not base.flags.forc:
+        if not isinstance(it, np.ndarray) or id(it) in self._copied:
             return NotImplemented
-        return _view, (base, it.shape, it.dtype, it.ctypes.data - base.ctypes.data, it.strides)
+        if type(it) is np.ma.MaskedArray:
+            return _masked, (it.view(np.ndarray), vars(it))
+        if type(it) is np.ndarray and (block := self._block_of(it)) is not it:
+            offset = (
+                it.ctypes.data - (block if isinstance(block, np.ndarray) else np.frombuffer(block, "B")).ctypes.data
+            )
+            return _view, (block, it.shape, it.dtype, offset, it.strides)
+        self._copied[id(it)] = it
+        return NotImplemented
+
+    def check_copies(self) -> None:
+        """Raises if two arrays share memory in a way that could not be kept, as through another library's objects."""
+        reaching: list[np.ndarray] = []
+        for it in sorted(self._copied.values(), key=byte_bounds):
+            reaching = [other for other in reaching if byte_bounds(other)[1] > byte_bounds(it)[0]]
+            for other in reaching:
+                if np.shares_memory(it, other):
+                    names = " and ".join([f"{type(one).__name__}{one.shape}" for one in (other, it)])
+                    raise UsageError(f"its arrays {names} share memory, and would be separate once loaded")
+            reaching.append(it)
+
+    def _block_of(self, view: np.ndarray) -> Any:
+        """The outermost plain array or buffer that it is a view of, or else itself."""
+        block, base = view, view.base
+        while base is not None:
+            if type(base) in (bytearray, array) or (isinstance(base, np.ndarray) and base.flags.forc):
+                block = base
+            base = base.obj if isinstance(base, memoryview) else getattr(base, "base", None)
+        if type(block) is np.ma.MaskedArray:
+            block = self._blocks.setdefault(id(block), block.view(np.ndarray))
+            self._copied[id(block)] = block
+        return block
 
 
 class _Unpickler(pickle.Unpickler):
@@ -41,7 +81,13 @@ class _Unpickler(pickle.Unpickler):
         return self._kind
 
 
-def _view(base: np.ndarray, shape: tuple[int, ...], dtype: np.dtype, offset: int, strides: tuple[int, ...]) -> Any:
+def _masked(data: np.ndarray, attributes: dict[str, Any]) -> np.ma.MaskedArray:
+    """The attributes include the mask, which may be a view too."""
+    vars(made := data.view(np.ma.MaskedArray)).update(attributes)
+    return made
+
+
+def _view(base: Any, shape: tuple[int, ...], dtype: np.dtype, offset: int, strides: tuple[int, ...]) -> Any:
     return np.ndarray(shape, dtype, base, offset, strides)
 
 
@@ -51,9 +97,9 @@ def write(saved: Saved, step: int) -> Path:
     path.parent.mkdir(0o700, exist_ok=True)
     try:
         with path.open("wb") as file:
-            pickler = _Pickler(file)
-            pickler.kind = type(saved.model)
+            pickler = _Pickler(file, type(saved.model))
             pickler.dump(saved)
+            pickler.check_copies()
             file.flush()
             os.fsync(file.fileno())
     except BaseException:
@@ -67,6 +113,8 @@ def of_branch(kind: type) -> Saved | None:
         return None
     try:
         with open(path, "rb") as file:
-            return Saved(*_Unpickler(file, kind).load())
+            if not (cure := provenance.foreign(file, Path(path))):
+                return Saved(*_Unpickler(file, kind).load())
     except Exception as error:
         raise UsageError(f"cannot load the model from {path}: {error!r}") from error
+    raise UsageError(f"{path} is another user's pickle, and loading it would run their code. If you trust it, {cure}")

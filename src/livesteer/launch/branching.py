@@ -44,6 +44,7 @@ from livesteer.log.opening import with_credentials_in
 from livesteer.log.rules import Draft
 from livesteer.log.script import WholeLog
 from livesteer.log.settings import run_in, settings_in
+from livesteer.model import provenance
 from livesteer.model.cluster import Branch, Cluster, LogPlace, load_cluster, split_address
 from livesteer.model.entries import Checkpoint, Progress
 from livesteer.model.errors import UsageError
@@ -295,7 +296,7 @@ def _is_in(listed: str, given: Path) -> bool:
 
 def _copy(source: Path, target: Path) -> Path:
     private_folder(target.parent)
-    return Path(shutil.copytree(source, target) if source.is_dir() else shutil.copy(source, target))
+    return Path(shutil.copytree(source, target)) if source.is_dir() else provenance.copy(source, target)
 
 
 def _progress_in(path: Path) -> Progress | None:

@@ -1,0 +1,98 @@
+"""A saved model is loaded with its arrays sharing memory as they did, and only if it is the user's own."""
+
+import os
+from array import array
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from numpy.lib.stride_tricks import as_strided
+
+from livesteer import UsageError
+from livesteer.bmi import checkpoints
+from livesteer.launch.branching import _copy
+
+MASK = np.eye(4, dtype=bool)
+
+
+@pytest.fixture
+def save(tmp_path, monkeypatch):
+    monkeypatch.setenv("LIVESTEER_DIR", str(tmp_path))
+    return lambda **arrays: checkpoints.write(checkpoints.Saved(SimpleNamespace(**arrays), b"", 1), 1)
+
+
+@pytest.fixture
+def load(monkeypatch):
+    def loaded(path):
+        monkeypatch.setenv("LIVESTEER_CHECKPOINT", str(path))
+        return checkpoints.of_branch(SimpleNamespace).model
+
+    return loaded
+
+
+def cells(side=4):
+    return np.arange(side * side, dtype=float).reshape(side, side)
+
+
+WHOLES = {
+    "plain": cells,
+    "large": lambda: cells(40),
+    "by columns": lambda: np.asfortranarray(cells()),
+    "masked": lambda: np.ma.array(cells(), mask=MASK, fill_value=-9, hard_mask=True),
+    "masked owner": lambda: np.ma.array(cells(), mask=MASK).copy(),
+    "with no mask": lambda: np.ma.array(cells()),
+    "in a bytearray": lambda: np.frombuffer(bytearray(cells().tobytes())).reshape(4, 4),
+    "in an array": lambda: np.frombuffer(array("d", range(16))).reshape(4, 4),
+}
+VIEWS = {
+    "flat": lambda it: it.ravel("K"),
+    "part": lambda it: it[:2, ::-1],
+    "data": np.ma.getdata,
+    "masked": np.ma.asarray,
+    "strided": lambda it: as_strided(it, (2, 2)),
+    "buffer": lambda it: np.asarray(memoryview(it)),
+}
+
+
+@pytest.mark.parametrize("view", VIEWS)
+@pytest.mark.parametrize("whole", WHOLES)
+def test_a_view_still_follows_its_array_in_a_branch_and_in_a_branch_of_that(save, load, whole, view):
+    own = WHOLES[whole]()
+    model = SimpleNamespace(view=VIEWS[view](own), whole=own)
+    loaded = load(save(**vars(load(save(**vars(model))))))
+    for it in (model, loaded):
+        it.whole[0, 1] += 100
+        if np.ma.isMaskedArray(it.whole):
+            it.whole[1, 0] = np.ma.masked
+    for name in ("whole", "view"):
+        expected, found = getattr(model, name), getattr(loaded, name)
+        assert repr(found) == repr(expected) and found.tolist() == expected.tolist()
+
+
+def test_memory_that_is_shared_in_another_way_is_not_saved(save, tmp_path):
+    whole = cells()
+    with pytest.raises(UsageError, match="share memory"):
+        save(whole=whole, records=whole.view(np.recarray))
+    assert not list(tmp_path.rglob("*.pickle"))
+
+
+def test_tables_and_arrays_of_objects_are_saved(save, load):
+    import pandas
+
+    table = pandas.DataFrame({"name": ["weir", "mill"], "level": [1.0, 2.0]})
+    names = np.array([["a", 1], ["b", None]], object)
+    loaded = load(save(table=table, level=table["level"], names=names, first=names[0]))
+    assert loaded.table.equals(table) and loaded.first.tolist() == ["a", 1]
+
+
+@pytest.mark.skipif(os.geteuid(), reason="only root can give a file to another user")
+def test_another_users_pickle_is_loaded_only_once_it_is_trusted(save, load, tmp_path):
+    theirs = save(depth=cells())
+    assert load(_copy(theirs, tmp_path / "own/saved")).depth.sum() == 120
+    os.chown(theirs, 54321, 54321)
+    branch = _copy(theirs, tmp_path / "branch/saved")
+    for path in (theirs, branch, _copy(branch, tmp_path / "next/saved")):
+        with pytest.raises(UsageError, match="another user's pickle") as refusal:
+            load(path)
+    os.unlink(str(refusal.value).rpartition("delete ")[2])
+    assert load(path).depth.sum() == 120
