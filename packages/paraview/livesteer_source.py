@@ -25,6 +25,7 @@ from paraview.util.vtkAlgorithm import VTKPythonAlgorithmBase, smdomain, smhint,
 from vtkmodules import vtkCommonDataModel as model
 from vtkmodules.util.numpy_support import numpy_to_vtk, numpy_to_vtkIdTypeArray
 from vtkmodules.vtkCommonCore import vtkPoints
+from vtkmodules.vtkFiltersCore import vtkThreshold
 
 TIMEOUT_S = 30  # while nothing makes progress
 BOXES_MAX = 100_000  # ParaView stands still for 20 s to take so many.
@@ -32,7 +33,7 @@ _DIAL_S = 3
 _IDLE_FACTOR = 2  # ParaView stands still during a refresh, so the next waits this many times as long as that took.
 # As in livesteer/wire/public.py: a token starts with a hash of the certificate that gateways show under this name.
 _PINNED_NAME, _TOKEN = "pinned.livesteer.invalid", re.compile(r"ls_([A-Za-z0-9_-]{24})[A-Za-z0-9_-]{32}")
-_GHOSTS, _HIDDEN = "vtkGhostType", 32
+_SHOWN = "is shown"  # No field or expression has this name.
 
 
 class Refused(Exception):
@@ -127,10 +128,7 @@ def add(data, name, values):
 
 
 def boxes(facts, table, values):
-    """Each level's name and grids. A coarse cell is hidden if a finer box holds its centre.
-
-    It also takes the finest value there, since colour ranges and some filters read hidden cells, which may be stale.
-    """
+    """Each level's name and grids. A cell is left out if a finer box holds its centre, or if all fields lack it."""
     spec, (low, high) = facts["object"], np.reshape(facts["object"]["domain"], (2, -1))
     if facts.get("staggered"):
         raise Refused("ParaView has no place for values on faces, edges or vertices of boxes; choose fields in cells")
@@ -150,23 +148,30 @@ def boxes(facts, table, values):
         starts, ends = [np.ascontiguousarray(-((factor // 2 - table[it][finer]) // factor).T) for it in ("lo", "hi")]
         for at in np.flatnonzero(table["level"] == level).tolist():
             lo, hi = table["lo"][at], table["hi"][at]
-            hidden = np.zeros((hi - lo)[::-1], np.uint8)
+            is_shown = np.any([~np.isnan(patches[at]) for patches in cells.values()], 0)
             for over in np.flatnonzero(((starts < hi[:, None]) & (ends > lo[:, None])).all(0)):
-                first, end, stride = np.maximum(starts[:, over], lo), np.minimum(ends[:, over], hi), factor[over]
-                centre = first * stride + stride // 2 - table["lo"][finer[over]]
-                under = tuple(map(slice, first - lo, end - lo))[::-1]
-                centres = tuple(map(slice, centre, centre + (end - first) * stride, stride))[::-1]
-                hidden[under] = _HIDDEN
-                for patches in cells.values():
-                    patches[at][under] = patches[finer[over]][centres]
-            if hidden.all():
+                first, end = np.maximum(starts[:, over], lo), np.minimum(ends[:, over], hi)
+                is_shown[tuple(map(slice, first - lo, end - lo))[::-1]] = False
+            if not is_shown.any():
                 continue
-            grids.append(grid := _grid(spec, low, spacing, refinement[level], lo, hi))
+            grid = _grid(spec, low, spacing, refinement[level], lo, hi)
             for name, patches in cells.items():
                 add(grid.GetCellData(), name, patches[at].ravel())
-            if hidden.any():
-                add(grid.GetCellData(), _GHOSTS, hidden.ravel())
+            grids.append(grid if is_shown.all() else _only(grid, is_shown))
         yield f"Level {level}", grids
+
+
+def _only(grid, is_shown):
+    """Those cells, as an unstructured grid. Contour and Merge Blocks would read cells that were only marked hidden."""
+    add(grid.GetCellData(), _SHOWN, is_shown.ravel())
+    choice = vtkThreshold()
+    choice.SetInputData(grid)
+    choice.SetInputArrayToProcess(0, 0, 0, grid.FIELD_ASSOCIATION_CELLS, _SHOWN)
+    choice.SetLowerThreshold(1)
+    choice.SetOutputPointsPrecision(choice.DOUBLE_PRECISION)
+    choice.Update()
+    choice.GetOutput().GetCellData().RemoveArray(_SHOWN)
+    return choice.GetOutput()
 
 
 def _grid(spec, low, spacing, refinement, lo, hi):

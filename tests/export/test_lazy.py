@@ -1,5 +1,7 @@
 """A gather as a lazy raster, on any level, and the files that are written from it block by block."""
 
+import pickle
+
 import numpy as np
 import pytest
 import rasterio
@@ -96,3 +98,9 @@ def test_whole_numbers_as_a_zarr_store_types_them_are_saved_with_no_warning(tmp_
     got.values["f"] = got.values["f"].view(values.dtype.newbyteorder("<"))
     got.save(tmp_path / "f.nc")
     assert (xarray.load_dataset(tmp_path / "f.nc")["f"] == values).all()
+
+
+def test_a_lazy_array_can_be_pickled_once_kernels_have_used_its_grid():
+    got, dense = random_mesh(2)
+    assert grid_of(got.spec).native
+    assert float(pickle.loads(pickle.dumps(got.to_xarray()))["a"].mean()) == pytest.approx(dense.mean())

@@ -114,3 +114,15 @@ def test_what_a_file_cannot_hold_is_refused(tmp_path):
         with pytest.raises(livesteer.BadRequest, match=message):
             source.save(tmp_path / name)
     assert not list(tmp_path.iterdir())
+
+
+def test_saving_leaves_gdals_settings_as_they_were(tmp_path):
+    def settings():
+        return [rasterio.env.get_gdal_config(it) for it in ("GDAL_CACHEMAX", "GDAL_NUM_THREADS")]
+
+    got = plain(np.ones((3, 4)))
+    before = settings()
+    got.save(tmp_path / "first.tif")
+    with rasterio.open(tmp_path / "first.tif"):
+        got.save(tmp_path / "second.tif")
+    assert settings() == before

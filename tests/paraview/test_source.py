@@ -1,10 +1,6 @@
-"""The ParaView plugin, in conda-forge's pvpython, which has nothing of Livesteer's. `make paraview` installs that.
-
-To test another, name it in LIVESTEER_TEST_PVPYTHON.
-"""
+"""The ParaView plugin, in conda-forge's pvpython, which has nothing of Livesteer's."""
 
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -16,12 +12,11 @@ from livesteer.launch import LocalCluster
 from livesteer.wire.public import new_token
 from tests import ports
 from tests.examples.support import simulation
+from tests.paraview.support import PVPYTHON, needs_paraview
 from tests.solvers import nested
-from tests.support import ROOT, SOLVERS
+from tests.support import SOLVERS
 
-PVPYTHON = Path(os.environ.get("LIVESTEER_TEST_PVPYTHON") or ROOT / ".tools/paraview/bin/pvpython")
-
-pytestmark = pytest.mark.skipif(not PVPYTHON.exists(), reason="ParaView needs conda-forge")
+pytestmark = needs_paraview
 
 
 def view(*actions):
@@ -73,6 +68,13 @@ def test_paraviews_integral_is_the_runs_on_each_kind_of_mesh(shapes):
     shown, said = view(*[{"Connection": connection, "Object": it} for it in names])
     assert not said and [it["f"] for it in shown] == pytest.approx([run[it].sum("f").value for it in names], rel=1e-11)
     assert shown[0]["bounds"] == [0, 7, 5, 10, 0, 0]
+
+
+def test_no_filter_sees_a_cell_that_is_covered_or_masked(shapes):
+    connection, run = shapes
+    (bed, depth), said = view({"Connection": connection, "Object": "slope"}, {"Fields": "depth"})
+    assert not said and (bed["filtered Length"], bed["filtered Area"]) == (pytest.approx(8), pytest.approx(64))
+    assert depth["depth"] == pytest.approx(run["slope"].sum("depth").value) == 7 * 32
 
 
 def test_the_panels_choices(shapes):

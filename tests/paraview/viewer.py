@@ -30,4 +30,9 @@ for line in sys.argv[1:]:
         seen |= {it.GetName(): it.GetValue(0) for it in map(data.GetArray, range(data.GetNumberOfArrays()))}
     seen |= {name: source.PointData[name].GetRange() for name in ("id",) if source.PointData[name]}
     seen |= {"range": source.CellData["wave"].GetRange()} if source.CellData["wave"] else {}
+    if source.Object == "slope" and source.CellData["f"]:
+        contour = simple.Contour(simple.CellDatatoPointData(source), ContourBy=["POINTS", "f"], Isosurfaces=[4.1])
+        for name, measured in (("Length", contour), ("Area", simple.MergeBlocks(source))):
+            total = servermanager.Fetch(simple.IntegrateVariables(measured))
+            seen[f"filtered {name}"] = total.GetCellData().GetArray(name).GetValue(0)
     print(json.dumps(seen | {"bounds": source.GetDataInformation().GetBounds()}))

@@ -26,6 +26,19 @@ large = [(0, (0, 0), (600, 500)), (1, (100, 100), (1100, 900))]
 mesh("large", large, domain=(0, 0, 6, 5), cells=(600, 500), levels=2, nested=True)
 mesh("leaves", [(0, (0, 0), (2, 2)), (1, (4, 0), (8, 4))], domain=(0, 0, 4, 2), cells=(4, 2), levels=2)
 
+
+def along_x(level, lo, hi):
+    return np.tile((np.arange(lo[0], hi[0]) + 0.5) / 2**level, (hi[1] - lo[1], 1))
+
+
+# Its bed rises along x, and the southern row is dry.
+nest, fields = [(0, (0, 0), (8, 8)), (1, (4, 4), (12, 12))], {"f": Field(), "depth": Field(valid="wet"), "wet": Field()}
+slope = steering.mesh("slope", domain=(0, 0, 8, 8), cells=(8, 8), levels=2, nested=True, fields=fields)
+slope.set_layout(*zip(*nest, strict=True))
+bed, wet = [along_x(*it) for it in nest], np.ones((2, 8, 8))
+wet[0, 0] = 0
+slope["f"], slope["depth"], slope["wet"] = lambda: bed, lambda: bed, lambda: wet
+
 faces = steering.mesh("faces", domain=(0, 0, 1, 1), cells=(3, 2), fields={"f": Field(association="face_x")})
 faces.set_layout(0, (0, 0), (3, 2))
 faces["f"] = lambda flow=np.ones((2, 4)): flow

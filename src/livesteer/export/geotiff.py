@@ -5,8 +5,10 @@ from __future__ import annotations
 import zlib
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from threading import Lock
 from typing import Any
 
 import numpy as np
@@ -24,6 +26,7 @@ SUFFIXES = (".tif", ".tiff")
 _LAYOUT = {"tiled": True, "compress": "deflate", "zlevel": 1, "interleave": "band", "bigtiff": "if_safer"}
 _BLOCK = 1024, 2048  # whole tiles, of 256 by 256
 _CACHE_BYTES = 64 << 20  # GDAL would otherwise fill a twentieth of the machine's memory with tiles.
+_SAVING = Lock()  # A second save would take the first one's size of cache for the user's.
 
 
 def check(spec: ObjectSpec) -> None:
@@ -42,8 +45,21 @@ def save_fields(fields: Fields, path: PathLike, overwrite: bool, level: int | No
 
 def save(raster: Raster, path: PathLike, overwrite: bool) -> None:
     sums: list[int] = []  # a checksum of each block that was written
-    with library("rasterio", "geotiff").Env(GDAL_CACHEMAX=_CACHE_BYTES, GDAL_NUM_THREADS=threads()):
+    with _own_settings():
         write_whole(path, overwrite, partial(_write, raster, sums), partial(_reads_back, raster, sums), GIS_SIDECARS)
+
+
+@contextmanager
+def _own_settings() -> Iterator[None]:
+    """GDAL has one cache for the process. rasterio doesn't restore its size if the user has any raster open."""
+    rasterio = library("rasterio", "geotiff")
+    with _SAVING, rasterio.Env(GDAL_NUM_THREADS=threads()):
+        before = rasterio.env.get_gdal_config("GDAL_CACHEMAX")
+        rasterio.env.set_gdal_config("GDAL_CACHEMAX", _CACHE_BYTES)
+        try:
+            yield
+        finally:
+            rasterio.env.set_gdal_config("GDAL_CACHEMAX", before)
 
 
 def _shape(raster: Raster) -> tuple[int, int]:

@@ -9,13 +9,13 @@ from __future__ import annotations
 import zlib
 from collections.abc import Callable
 from functools import partial
-from itertools import groupby
+from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer.export.blocks import ExportedBox, blocks, cells_of
+from livesteer.export.blocks import Corner, ExportedBox, blocks, cells_of
 from livesteer.export.cells import joined
 from livesteer.export.fields import Fields, array_labels, check_amr, check_even, check_mesh, common_dtype, in_memory
 from livesteer.export.files import PathLike, write_whole
@@ -27,6 +27,13 @@ from livesteer.model.spec import ObjectSpec
 SUFFIXES = (".vtkhdf", ".hdf")
 _TRIANGLE, _QUAD = 5, 9  # as VTK numbers its types of cell
 _GHOSTS, _HIDDEN = "vtkGhostType", 32  # VTK clears its flag for refined cells on reading, but keeps this one
+
+
+class _Box(NamedTuple):
+    lo: Corner
+    hi: Corner
+    source: ExportedBox  # It has this block's values, or the first of them.
+    is_hidden: np.ndarray  # for each cell
 
 
 def check(spec: ObjectSpec) -> None:
@@ -79,43 +86,64 @@ def _write_cells(put: Callable[[Any, str, np.ndarray], None], root: Any, fields:
 
 
 def _write_boxes(put: Callable[[Any, str, np.ndarray], None], root: Any, fields: Fields) -> None:
-    grid, found = grid_of(fields.spec), blocks(fields)
-    hidden = _hidden(found, grid.scales[:, 0].tolist())
+    grid, levels = grid_of(fields.spec), _levels(fields)
     root.attrs["Version"], root.attrs["Origin"] = [2, 2], [*grid.low, 0.0][:3]
     root.attrs["Type"] = np.bytes_("OverlappingAMR")
     root.attrs["GridDescription"] = np.bytes_("XYZ")
+    hides = any(it.is_hidden.any() for boxes in levels.values() for it in boxes)
     # VTK wants levels numbered without gaps. Each has its own spacing, so they need not be the mesh's.
-    for number, (level, members) in enumerate(groupby(range(len(found)), lambda at: found[at].level)):
-        chosen, group = list(members), root.create_group(f"Level{number}")
+    for number, (level, boxes) in enumerate(levels.items()):
+        group = root.create_group(f"Level{number}")
         group.attrs["Spacing"] = [*grid.spacing[level], grid.spacing[0, 0]][:3]
-        _write_level(put, group, fields, [found[at] for at in chosen])
-        if hidden:
-            put(group["CellData"], _GHOSTS, np.concatenate([hidden[at].ravel() for at in chosen]))
+        _write_level(put, group, fields, level, boxes)
+        if hides:
+            is_hidden = np.concatenate([it.is_hidden for it in boxes], None)
+            put(group["CellData"], _GHOSTS, np.where(is_hidden, np.uint8(_HIDDEN), np.uint8(0)))
 
 
 def _write_level(
-    put: Callable[[Any, str, np.ndarray], None], group: Any, fields: Fields, level: list[ExportedBox]
+    put: Callable[[Any, str, np.ndarray], None], group: Any, fields: Fields, level: int, boxes: list[_Box]
 ) -> None:
-    boxes, dim = np.zeros((len(level), 3, 2), np.int64), fields.spec.dim
-    boxes[:, :dim, 0], boxes[:, :dim, 1] = [it.lo for it in level], np.array([it.hi for it in level]) - 1
-    if boxes.max() >= (1 << 31) - 1:
-        raise BadRequest(f"level {level[0].level} is too fine for VTK, which counts cells in 32 bits")
-    put(group, "AMRBox", boxes.reshape(-1, 6).astype(np.int32))
+    corners, dim = np.zeros((len(boxes), 3, 2), np.int64), fields.spec.dim
+    corners[:, :dim, 0], corners[:, :dim, 1] = [it.lo for it in boxes], np.array([it.hi for it in boxes]) - 1
+    if corners.max() >= (1 << 31) - 1:
+        raise BadRequest(f"level {level} is too fine for VTK, which counts cells in 32 bits")
+    put(group, "AMRBox", corners.reshape(-1, 6).astype(np.int32))
     arrays = group.create_group("CellData")
     for field, label in array_labels(fields.values, [_GHOSTS]).items():
-        cells = np.concatenate([cells_of(fields, field, it).ravel() for it in level])
+        cells = np.concatenate([cells_of(fields, field, it.source).ravel()[: it.is_hidden.size] for it in boxes])
         put(arrays, label, cells.astype(common_dtype([cells.dtype]), copy=False))
     group.create_group("PointData")
     facts = group.create_group("FieldData")
-    facts["step"], facts["time"] = np.full(len(level), fields.step), np.full(len(level), fields.time)
+    facts["step"], facts["time"] = np.full(len(boxes), fields.step), np.full(len(boxes), fields.time)
 
 
-def _hidden(found: list[ExportedBox], scales: list[int]) -> list[np.ndarray]:
-    """VTK's flags for each block's cells, or nothing if no block covers another."""
-    children = [block for block in found if block.parent >= 0]
-    flags = [np.zeros(np.subtract(it.hi, it.lo)[::-1], np.uint8) for it in found] if children else []
-    for child in children:
-        parent = found[child.parent]
-        lo, hi = np.array([child.lo, child.hi]) // (scales[parent.level] // scales[child.level]) - parent.lo
-        flags[child.parent][tuple(map(slice, lo[::-1], hi[::-1]))] = _HIDDEN
-    return flags
+def _levels(fields: Fields) -> dict[int, list[_Box]]:
+    """Coarsest first. A cell is hidden if a finer block covers it, or if no field has a value there."""
+    found, scales = blocks(fields), grid_of(fields.spec).scales[:, 0].tolist()
+    boxes = [
+        _Box(it.lo, it.hi, it, np.all([np.isnan(cells_of(fields, name, it)) for name in fields.values], 0))
+        for it in found
+    ]
+    levels: dict[int, list[_Box]] = {}
+    for block, box in zip(found, boxes, strict=True):
+        levels.setdefault(block.level, []).append(box)
+        if block.parent >= 0:
+            parent = found[block.parent]
+            lo, hi = np.array([block.lo, block.hi]) // (scales[parent.level] // scales[block.level]) - parent.lo
+            boxes[block.parent].is_hidden[tuple(map(slice, lo[::-1], hi[::-1]))] = True
+    for fine, coarse in pairwise(reversed(levels)):
+        levels[coarse] += _stakes(levels[coarse], levels[fine], scales[coarse] // scales[fine])
+    return levels
+
+
+def _stakes(coarse: list[_Box], fine: list[_Box], ratio: int) -> list[_Box]:
+    """Hidden cells that widen the bounds of a level to those of the next. Each lies under a box of that level.
+
+    ParaView 5.11 looks for a box's parents in bins that span only the coarser level, and crashes outside them.
+    """
+    low, high = np.min([it.lo for it in coarse], 0), np.max([it.hi for it in coarse], 0)
+    firsts, lasts = np.array([it.lo for it in fine]) // ratio, (np.array([it.hi for it in fine]) - 1) // ratio
+    outermost = [(firsts[at], at) for at in firsts.argmin(0)] + [(lasts[at], at) for at in lasts.argmax(0)]
+    cells = {tuple(cell.tolist()): fine[at].source for cell, at in outermost if ((cell < low) | (cell >= high)).any()}
+    return [_Box(lo, tuple([it + 1 for it in lo]), source, np.ones(1, bool)) for lo, source in cells.items()]

@@ -72,6 +72,10 @@ class Grid:
         self.cells = (0, 0, 0, *self.counts, *(1,) * (3 - self.dim))  # the whole domain, as a box of finest cells
         self.axes = list(zip(range(self.dim), self.low, self.high, self.density, self.counts, strict=True))
 
+    def __getstate__(self) -> dict[str, Any]:
+        """`native` can't be pickled, and is made again when it is needed."""
+        return {name: it for name, it in vars(self).items() if name != "native"}
+
     @cached_property
     def native(self) -> object:
         """As kernels take it."""
