@@ -7,7 +7,9 @@ commands in doubt while the caller does something else.
 from __future__ import annotations
 
 import asyncio
+import atexit
 import os
+import sys
 import threading
 import time
 import weakref
@@ -54,6 +56,7 @@ class Worker:
         self._thread.start()
         self._stop = weakref.finalize(self, _stop_loop, self._loop, self._pid)
         self._stop.atexit = False
+        _workers.add(self)
 
     @property
     def running(self) -> bool:
@@ -112,6 +115,30 @@ class Worker:
         with self._lock:
             self._stop()
         self._thread.join()
+
+    def park(self) -> None:
+        """Hold the thread for good. uvloop crashes the process if an event wakes it once Python has been finalised."""
+        is_parked = threading.Event()
+
+        def hold() -> None:
+            is_parked.set()
+            threading.Event().wait()
+
+        if self.running and self._stop.detach():
+            self._loop.call_soon_threadsafe(hold)
+            is_parked.wait(_CANCEL_S)
+
+
+class _AfterExitHandlers:
+    """Python drops the arguments of exit handlers once all have run. So the user's own may still use a connection."""
+
+    def __del__(self) -> None:
+        for worker in [] if sys.is_finalizing() else list(_workers):
+            worker.park()
+
+
+_workers: weakref.WeakSet[Worker] = weakref.WeakSet()
+atexit.register(id, _AfterExitHandlers())
 
 
 def _started(
