@@ -143,7 +143,8 @@ class Torch(Library):
         return beside.new_full((), value, dtype=self.xp.bool if isinstance(value, bool) else self.xp.float64)
 
     def download(self, array: Any) -> np.ndarray:
-        return array.numpy(force=True)
+        """`Tensor.numpy` would share the solver's tensor too, but would forbid it ever to be resized again."""
+        return np.from_dlpack(array.detach().resolve_neg().cpu())
 
     def widen(self, array: Any) -> Any:
         return array.double()
