@@ -93,8 +93,8 @@ def not_compared(parents: Sketches, ours: Sketches) -> list[str]:
     """The fields that either run has on a device, and those that only the parent could read."""
     names = []
     for name in sorted(parents.keys() & ours.keys()):
-        for field, own in ours[name].items():
-            theirs = Sketch(*parents[name].get(field, _UNREADABLE))
+        for field in ours[name]:
+            own, theirs = Sketch(*ours[name][field]), Sketch(*parents[name].get(field, _UNREADABLE))
             if _ON_A_DEVICE in (theirs, own) or own == _UNREADABLE != theirs:
                 names.append(_label(name, field))
     return names
