@@ -2,10 +2,16 @@
 
 from __future__ import annotations
 
-from livesteer.gateway import tracks
+import shutil
+
+import pytest
+
+from livesteer import Incomplete
+from livesteer.gateway import track_store, tracks
 from livesteer.gateway.tracks import Tracks
+from livesteer.past.backups import add_past
 from livesteer.past.peers import Peer
-from livesteer.past.store import Store
+from livesteer.past.store import Store, reading_store
 from livesteer.tracks import interim
 from livesteer.wire.past import Holdings, Parcel
 from tests.simulator.seams import watch
@@ -76,3 +82,28 @@ def test_a_backup_has_the_maps_that_wait_on_the_nodes(monkeypatch):
         task = world.new_process("backup", "ada").create_task(held())
         world.until(task.done, "no answer")
         assert task.result() >= set(range(first, first + 9))
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_routine_backups_keep_the_maps_that_the_run_drops_or_writes_over(monkeypatch, tmp_path, is_full):
+    async def back_up(path, earlier):
+        assert not await add_past(world.cluster, [world.folder / "runs" / "sim"], path, earlier)
+
+    monkeypatch.setattr(track_store, "STORED_MAX", 1024 if is_full else 20)
+    with World(SEA) as world:
+        world.cluster.store_bytes = 150_000 if is_full else world.cluster.store_bytes
+        user, first = begin(world, 1)
+        earlier = []
+        for step in range(first + 10, first + 70, 10):
+            reach(world, step)
+            task = world.new_process("backup", "ada").create_task(back_up(path := world.folder / f"{step}", earlier))
+            world.until(task.done, "no backup")
+            task.result()
+            earlier = [path]
+        with pytest.raises(Incomplete, match="lost or dropped"):
+            user.call(lambda run: run["sea"].kept("peak0", at_step=first + 5))
+        shutil.copy(path, tmp_path / "backup")
+    with reading_store(tmp_path / "backup") as store:
+        heads = track_store._heads_named(store, store.filled_notes("map/"))
+        assert sorted([it.account.step for it in heads])[:55] == list(range(first, first + 55))
+        assert all([track_store._parts(it, store) for it in heads])

@@ -6,6 +6,7 @@
 
 No attempt replaces another's copy, since a later resume may go on from either. In format 5 the name had no attempt, or
 that of a resume which had lost the track's earlier steps.
+A backup adds `~N` to the key of a copy that the run has dropped.
 
 The parts go first, into a slot that the standing copy doesn't use. So a copy that is cut short spoils nothing. A note
 with no data has been dropped. Format 4 had one note for each name, `track/NAME`, which is still read.
@@ -28,6 +29,7 @@ from livesteer.gateway.past.service import Past
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import Unavailable
 from livesteer.model.monitors import Monitor
+from livesteer.past.map_notes import MAP, PART, SHEET, key_in, parts_of
 from livesteer.past.store import Store
 from livesteer.tracks.finals import Offer
 from livesteer.tracks.interim import STORED_MAX
@@ -45,7 +47,6 @@ _ATTEMPTS_MAX = 4  # whose copies of one track are kept
 _PART_TILES = 2048  # 8 MiB
 _WRITE_BYTES = 4 << 20
 _OVERSHOOT = 128  # Interim maps may pass their room by one part in so many of the store's limit.
-_SHEET, _MAP, _PART = "sheet/", "map/", "part/"
 _TRIES = 3
 
 
@@ -192,7 +193,7 @@ class TrackStore:
             starts = range(0, len(numbers), _PART_TILES)
             for number, start in enumerate(starts):
                 data = await self._copies.here(partial(_pack, sheet.tiles, numbers[start : start + _PART_TILES]))
-                parts.append(Note(f"{_PART}{key}/{slot}/{number}", version, data))
+                parts.append(Note(f"{PART}{key}/{slot}/{number}", version, data))
                 if (size := size + len(data)) >= _WRITE_BYTES:
                     await self._copies.put_all(parts)
                     parts, size = [], 0
@@ -246,25 +247,21 @@ def _also_lacks(copy: _Head, loss: Loss) -> bool:
 
 
 def _name_of(key: str, monitor: Monitor) -> str:
-    return f"{_MAP if key.count('.') > 1 else _SHEET}{key}/{monitor.name}"
-
-
-def _key_in(name: str) -> str:
-    return name.split("/")[1]
+    return f"{MAP if key.count('.') > 1 else SHEET}{key}/{monitor.name}"
 
 
 def _heads(store: Store) -> list[_Head]:
-    return _heads_named(store, store.filled_notes(_SHEET))
+    return _heads_named(store, store.filled_notes(SHEET))
 
 
 def _heads_named(store: Store, names: Iterable[str]) -> list[_Head]:
-    return [replace(_decode_head(it.data), key=_key_in(it.name)) for it in map(store.note, names) if it]
+    return [replace(_decode_head(it.data), key=key_in(it.name)) for it in map(store.note, names) if it]
 
 
 def _interim_versions(index: int, store: Store) -> dict[str, Version]:
     """Of a track's interim maps, by their notes' names."""
     versions = store.holdings().notes
-    return {name: versions[name] for name in store.filled_notes(f"{_MAP}{index}.") if name in versions}
+    return {name: versions[name] for name in store.filled_notes(f"{MAP}{index}.") if name in versions}
 
 
 def _around(
@@ -289,7 +286,7 @@ def _parts(head: _Head, store: Store) -> list[bytes] | None:
     own = store.note(_name_of(head.key, head.order))
     if not own or not own.data or replace(_decode_head(own.data), key=head.key) != head:
         return None
-    notes = [store.note(f"{_PART}{head.key}/{head.slot}/{it}") for it in range(head.parts)]
+    notes = [store.note(f"{PART}{head.key}/{head.slot}/{it}") for it in range(head.parts)]
     parts = [it.data for it in notes if it and it.version == own.version and it.data]
     return parts if len(parts) == head.parts else None
 
@@ -310,7 +307,7 @@ def _most_needed(heads: list[_Head]) -> list[_Head]:
 
 def _drop_replaced_parts(heads: list[str], store: Store) -> None:
     versions = store.holdings().notes
-    _drop(store, [it for head in heads for it in _parts_of(store, head) if versions[it] < versions[head]])
+    _drop(store, [it for head in heads for it in parts_of(store, head) if versions[it] < versions[head]])
 
 
 def _drop_old_copies(store: Store) -> None:
@@ -318,30 +315,26 @@ def _drop_old_copies(store: Store) -> None:
     for head in sorted(_heads(store), key=lambda it: (versions[_name_of(it.key, it.order)], it.key), reverse=True):
         by_track.setdefault(head.order.index, []).append(head)
     kept = {it.key for own in list(by_track.values())[:COPIES_MAX] for it in _most_needed(own)[:_ATTEMPTS_MAX]}
-    _drop_with_parts(store, [it for it in store.filled_notes(_SHEET) if _key_in(it) not in kept])
+    _drop_with_parts(store, [it for it in store.filled_notes(SHEET) if key_in(it) not in kept])
 
 
 def _drop_old_maps(store: Store) -> int:
     """Interim maps may take half of the store's limit. Returns how much of that is left."""
     versions, sizes, room, unwanted = store.holdings().notes, Counter[str](), store.bytes_max // 2, []
-    for name, size in store.filled_notes(_PART).items():
-        sizes[_key_in(name)] += size
-    for name in sorted(store.filled_notes(_MAP), key=versions.__getitem__, reverse=True):
+    for name, size in store.filled_notes(PART).items():
+        sizes[key_in(name)] += size
+    for name in sorted(store.filled_notes(MAP), key=versions.__getitem__, reverse=True):
         if room <= 0:
             unwanted.append(name)
-        room -= sizes[_key_in(name)]
+        room -= sizes[key_in(name)]
     _drop_with_parts(store, unwanted)
     return room
-
-
-def _parts_of(store: Store, head: str) -> Iterable[str]:
-    return store.filled_notes(f"{_PART}{_key_in(head)}/")
 
 
 def _drop_with_parts(store: Store, heads: list[str]) -> None:
     """A newer part stays, since another gateway may be about to write its head."""
     versions = store.holdings().notes
-    _drop(store, [*heads, *[it for head in heads for it in _parts_of(store, head) if versions[it] <= versions[head]]])
+    _drop(store, [*heads, *[it for head in heads for it in parts_of(store, head) if versions[it] <= versions[head]]])
 
 
 def _drop(store: Store, names: list[str]) -> None:

@@ -24,6 +24,7 @@ from livesteer.log.settings import unpack_problem
 from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Unavailable, UsageError
+from livesteer.past import map_notes
 from livesteer.past.owed import Reach
 from livesteer.past.peers import Peer
 from livesteer.past.store import STEP_MAX, DamagedRow, Store, empty_store, lacking, path_of, reading_store
@@ -56,6 +57,10 @@ async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: l
             held.append(own or taker.from_files(files) * (index not in copied))
         if (seed := seed_path(homes[-1].parent.parent, cluster)).exists():  # A gateway may have failed to load it.
             taker.from_files([seed])
+        for path in earlier:
+            with reading_store(path) as before:
+                if before:
+                    map_notes.put_back(before, store)
     if not (unread := _unread(held)):
         return ""
     return (
