@@ -23,7 +23,7 @@ from msgspec import DecodeError
 from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError, Unavailable
-from livesteer.past.store import DiskFull, Store, lacking, path_of, reading_store
+from livesteer.past.store import STEP_MAX, DiskFull, Store, lacking, path_of, reading_store
 from livesteer.wire import codec, tree
 from livesteer.wire.link import Link
 from livesteer.wire.neighbour import Neighbour
@@ -86,6 +86,7 @@ class Copies:
         self.problem = ""  # why nothing more can be kept
         self.failure = ""  # the same, unless all that is wrong is a lack of room
         self.is_urgent: Callable[[], bool] = lambda: False  # whether an alarm needs each new turn, kept or not
+        self.needed_from = STEP_MAX, 0  # An alarm may have yet to be tested from this attempt and turn on.
         self.seed: Path | None = None  # the backup that the run has been restored from
         self._path, self._bytes_max = path_of(folder, cluster.log_id, index), cluster.store_bytes
         self._was_there = self._path.exists()  # Only this object's own thread makes it later.
@@ -243,6 +244,7 @@ class Copies:
                 if self._is_from_start:
                     self._store.begin_to_count()
                     self._is_from_start = False
+            self._store.needed_from = self.needed_from
             try:
                 if turns:
                     self._store.take(Parcel(turns))

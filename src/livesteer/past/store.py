@@ -3,7 +3,8 @@
 A new turn is one row, however many records it has. Once there are many, they are sealed into a segment, which has a
 row for each record. So a write touches few pages, and so does the reading of a long series.
 
-Past the limit the oldest segments go. A note says how far that has reached, so that no other gateway brings them back.
+Past the limit the oldest segments go, once the alarms have been tested on them. A note says how far that has reached,
+so that no other gateway brings them back.
 
 SQLite checks no contents, so each row has a CRC-32, which every read checks. Rows of format 4 have none.
 """
@@ -109,6 +110,7 @@ class Store:
         self.is_damaged = False  # Some of the file's rows are, and so count as not held.
         self._database = database
         self.bytes_max = bytes_max
+        self.needed_from = STEP_MAX, 0  # The limit drops nothing from this attempt and turn on.
         self._ownership: Ownership | None = None
         self._folder: Path | None = None
         self._turns: Spans = {}
@@ -387,7 +389,8 @@ class Store:
         if not others_have and self._sealed_bytes + self._recent_bytes <= self.bytes_max:
             return
         for last, id in sorted([((it.attempt, it.turns[-1][1] - 1), id) for id, (it, _) in self._segments.items()]):
-            if last > self._notes.get(_DROPPED, (0, 0)) and self._sealed_bytes + self._recent_bytes <= self.bytes_max:
+            may_stay = last >= self.needed_from or self._sealed_bytes + self._recent_bytes <= self.bytes_max
+            if last > self._notes.get(_DROPPED, (0, 0)) and may_stay:
                 break
             segment, size = self._segments.pop(id)
             self._sealed_bytes -= size

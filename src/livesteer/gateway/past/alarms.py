@@ -129,6 +129,7 @@ class Alarms:
         return self._watches.get(alarm.index, _Watch()).trouble
 
     async def keep_watching(self) -> None:
+        self._copies.needed_from = 0, 0
         while True:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._is_wanted.wait(), _LOOK_S)
@@ -260,6 +261,7 @@ class Alarms:
         async with self._lock:
             log, run_state = self._log, self._run_state
             if not (armed := self._to_test()):
+                self._copies.needed_from = STEP_MAX, 0
                 return
             is_over = log.sealed and run_state.settled and not run_state.attempt
             is_over |= self._run_position.attempt < log.attempt
@@ -272,6 +274,7 @@ class Alarms:
                     if not self._copies.problem:  # With no room for the others' steps, it goes on without them.
                         raise
                 await self._go_on(armed, settled, True)
+            self._copies.needed_from = settled
             for alarm in sorted(armed, key=lambda it: self._watches[it.index].tested_step or 0):
                 if (watch := self._watches[alarm.index]).value is not None:
                     await self._fire(alarm, watch)
