@@ -124,8 +124,9 @@ def full(stage: Stage, name: str) -> Iterator[None]:
 def keep_old_disks(stage: Stage) -> None:
     """Copy each disk of the log as a power cut would leave it, for `rollback`."""
     for name in stage.cluster.names("log") or ["gateway0"]:
+        shutil.rmtree(old := stage.folder / f"old-{name}", ignore_errors=True)
         with freeze(stage, name):
-            _copy(stage.cluster.data(name), stage.folder / f"old-{name}")
+            _copy(stage.cluster.data(name), old)
 
 
 def _copy(source: Path, target: Path) -> None:

@@ -408,6 +408,8 @@ def resumes(stage: Stage, rounds: int = 4, faults: int = 0) -> None:
             # The newest command may be in the newest checkpoint; one that is still to apply can't be.
             skip = [] if turn % 2 else [_last_after_checkpoint(stage, newest)]
             stage.resume(stage.random.choice([n for n in (2, 3, 4, 5, 7) if n != attempt.ranks]), skip)
+            if faults and skip:  # The take-over has begun another log.
+                keep_old_disks(stage)
             time.sleep(stage.random.choice((0.0, 2.0)))
         _waves(stage, faults)
         stage.wait(stage.ailment)

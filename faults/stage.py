@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import os
+import shutil
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from pathlib import Path
 from random import Random
@@ -25,8 +26,8 @@ from bench.workload import Grid
 from faults.clients import PATIENT_S, Crowd
 from faults.network import Network
 from faults.record import Attempt, Read, Sent, Trial
-from faults.taking_over import take_over
 from livesteer.launch import LocalCluster, Pins
+from livesteer.launch.folder import write_cluster
 from livesteer.log import export_run, read_script
 from livesteer.log.etcd_client import connect as connect_etcd
 from livesteer.log.script import WholeLog
@@ -188,8 +189,18 @@ class Stage:
         self.trial.skipped += skip
         self.trial.attempts.append(Attempt(ranks, list(self.trial.skipped)))
         if skip:  # Later commands may then end differently. Otherwise nothing may change.
-            take_over(self.cluster, skip)
+            self.take_over(skip)
         self.launch(ranks, True)
+
+    def take_over(self, skip: Sequence[int]) -> None:
+        """As an operator does: end the roles, run `livesteer branch --take-over`, and start them in the new folder."""
+        parent, folder = self.cluster, self.folder / f"run{len(self.trial.attempts)}"
+        parent.close()
+        write_cluster(parent.folder, parent.cluster)  # That file named the ranks' proxies, which would still answer.
+        options = ["--dir", str(parent.folder), "--take-over", "--skip", " ".join(map(str, skip))]
+        subprocess.run([sys.executable, "-m", "livesteer", "branch", folder, *options], check=True)
+        self.cluster = replace(parent, folder=folder, resume=True).start()
+        shutil.copytree(parent.checkpoints, self.cluster.checkpoints, dirs_exist_ok=True)
 
     def end_run(self) -> None:
         """While the load goes on."""
@@ -282,6 +293,7 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None], k
             route=network.route,
         )
         stage = kind(folder, setting, network, stack.enter_context(cluster))
+        stack.callback(lambda: stage.cluster.close())  # A take-over starts another.
         with stage.loaded():
             stage.wait(stage.ailment)
             time.sleep(1.0)

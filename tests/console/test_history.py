@@ -7,11 +7,11 @@ import sys
 import pytest
 from playwright.sync_api import expect
 
-from faults.taking_over import take_over
 from livesteer.front import tokens
 from tests.console.support import SALTMARSH, Console
 from tests.support import SOLVERS
 from tests.support.deployment import until
+from tests.support.taking_over import take_over
 
 
 @pytest.mark.parametrize("tab", ["left open", "reloaded"])

@@ -5,7 +5,6 @@ from __future__ import annotations
 import shutil
 
 import livesteer
-from faults.taking_over import branch_record
 from livesteer.log import CommandLog
 from livesteer.log.branch import Wish, check, cut
 from livesteer.log.memory import MemoryStore
@@ -13,6 +12,7 @@ from livesteer.log.script import WholeLog
 from tests.simulator.world import Shape
 from tests.support.past.records import do
 from tests.support.simulator.tracks import Sea
+from tests.support.taking_over import branch_record
 
 DEPTH = "pond", "depth"
 SHUT = [("pond", "set", {"inflow": 0.0})]

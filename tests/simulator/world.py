@@ -20,7 +20,6 @@ from unittest.mock import patch
 
 import msgspec
 
-from faults.taking_over import branch_record
 from livesteer.agent import Agent
 from livesteer.front import tokens
 from livesteer.front.server import Front
@@ -41,6 +40,7 @@ from tests.simulator.loop import Process, Scheduler, Violation
 from tests.simulator.network import Network
 from tests.simulator.toy import Checkpoint, Job, Toy
 from tests.simulator.users import User
+from tests.support.taking_over import branch_record
 
 _MEMORY = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
 

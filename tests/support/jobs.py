@@ -10,10 +10,10 @@ from pathlib import Path
 from typing import Any
 
 import livesteer
-from faults.taking_over import take_over_in_place
 from livesteer.model.cluster import load_cluster
 from tests.support import SOLVERS
 from tests.support.deployment import Deployment, until
+from tests.support.taking_over import take_over_in_place
 
 SOLVER = SOLVERS / "resuming.py"
 

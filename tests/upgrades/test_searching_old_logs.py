@@ -7,7 +7,6 @@ from contextlib import closing
 
 import pytest
 
-from faults.taking_over import branch_record
 from livesteer.gateway.history import read_history
 from livesteer.log import CommandLog, Refused, Submission, state
 from livesteer.log.branch import Wish
@@ -17,6 +16,7 @@ from livesteer.log.records import seal_bytes
 from livesteer.log.script import WholeLog
 from livesteer.wire import api, codec
 from tests.support.log.released import unpack
+from tests.support.taking_over import branch_record
 
 
 async def opened(name, folder):

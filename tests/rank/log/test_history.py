@@ -9,13 +9,13 @@ import subprocess
 import pytest
 
 import livesteer
-from faults.taking_over import take_over
 from livesteer import UsageError
 from livesteer.launch import LaunchError
 from livesteer.model.entries import SCHEDULE, Command, Progress
 from livesteer.wire import codec
 from tests.examples.support import simulation
 from tests.support import wait_until
+from tests.support.taking_over import take_over
 
 
 @pytest.fixture

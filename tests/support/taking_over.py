@@ -1,4 +1,4 @@
-"""The record of a take-over, for tests that keep their run's folder and roles. tests/system has the real command."""
+"""The record of a take-over, for tests that keep their run's folder and roles. The fault trials run the command."""
 
 from __future__ import annotations
 
