@@ -38,6 +38,23 @@ def test_fields_that_fill_one_buffer_keep_their_own_values(form, still_steps):
         water["u"] = lambda: download(0)
 
 
+@pytest.mark.parametrize("was_read", [False, True])
+def test_a_rank_that_has_no_patch_for_a_while_finds_them_later(was_read):
+    def download(number):
+        host[...] = state[number]
+        return host
+
+    state, host = np.zeros(2), np.empty((1, 64, 64))
+    water = water_with({"u": lambda: download(0), "v": lambda: download(1)})
+    if was_read:
+        read_together(water)
+    water.set_layout([], [], [])
+    read_together(water)
+    water.set_layout(0, (0, 0), (64, 64))
+    state[...] = 1, -1
+    assert [it[0, 5, 5] for it in read_together(water).values()] == [1, -1]
+
+
 def test_views_of_the_same_cells_are_neither_copied_nor_tested_for_long():
     cells = np.zeros((1, 64, 64, 2))
     water = water_with({"u": lambda: cells[..., 0], "v": lambda: cells[..., 1], "east": lambda: cells[..., 0]})

@@ -9,13 +9,13 @@ is clear. Until then they hold the same values either way.
 from __future__ import annotations
 
 from contextlib import suppress
+from time import perf_counter
 from typing import Any, Protocol
 
 import numpy as np
 from msgspec import Struct
 
 from livesteer._native import digest, spans
-from livesteer.budget import clock
 
 _BYTES_PER_S_MAX = 1e11  # A function that returns faster than this has filled nothing.
 _STATES_MAX = 3  # Fields that have stayed equal through so many different states are the same cells.
@@ -23,6 +23,9 @@ _STATES_MAX = 3  # Fields that have stayed equal through so many different state
 
 class Source(Protocol):
     """An object's side of this."""
+
+    @property
+    def is_empty(self) -> bool: ...
 
     def ask_read_only(self, field: str) -> Any:
         """What the field's function gives, unchecked."""
@@ -52,6 +55,7 @@ class Staging:
 
     def test(self) -> None:
         """Call it if it `has_work`, before any field is used."""
+        self._fields = {it: None for it in self._fields if not it[0].is_empty}  # It adds them again with its next rows.
         if not self._is_surveyed:
             self._is_surveyed, self._overlaps = True, self._survey()
         self._overlaps = [it for it in self._overlaps if not self._settle(it)]
@@ -74,9 +78,9 @@ class Staging:
         """True once it is clear whether these fields fill one buffer."""
         answers, digests, may_fill = [], [], False
         for field in [it for it in overlap.fields if it in self._fields]:
-            began_s = clock.now_s()
+            began_s = perf_counter()
             if (cells := _first_array(*field)) is not None:
-                may_fill |= clock.now_s() - began_s > cells.nbytes / _BYTES_PER_S_MAX
+                may_fill |= perf_counter() - began_s > cells.nbytes / _BYTES_PER_S_MAX
                 answers.append(cells)
                 digests.append(digest(cells, b""))
         if digests != [digest(it, b"") for it in answers]:

@@ -86,7 +86,7 @@ class Fielded(Steerable):
         self.static_values: dict[str, Any] = {}  # Where each static field was when it was last read.
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self._copied: set[str] = set()  # The fields whose functions fill one buffer.
-        self._has_had_rows = False
+        self._has_rows = False
         self.has_remote = False  # True once any field has been a `Remote`.
         # The shapes of arrays that have fitted this table: by kind of value, and the same sets by field.
         kinds = {name: (it.association, it.components, it.ghosts) for name, it in self.stored.items()}
@@ -196,7 +196,7 @@ class Fielded(Steerable):
 
     def ask_read_only(self, field: str) -> Any:
         binding = self.bound.get(field)
-        return binding.ask() if isinstance(binding, Function) and not self.is_empty else None
+        return binding.ask() if isinstance(binding, Function) else None
 
     def copy_answers(self, field: str) -> None:
         self._copied.add(field)
@@ -347,8 +347,8 @@ class Fielded(Steerable):
         for shapes in self._shapes.values():
             shapes.clear()
         self._owned = _NO_FLAGS
-        if not (self._has_had_rows or self.is_empty):
-            self._has_had_rows = True
+        had_rows, self._has_rows = self._has_rows, not self.is_empty
+        if self._has_rows and not had_rows:
             for field in self.bound:
                 self._watch_for_staging(field)
         for watcher in self.table_watchers:
@@ -434,7 +434,7 @@ class Fielded(Steerable):
         self.bind(field, binding)
         self._bindings.note(binding)
         binding.fills_shared_buffer = field in self._copied
-        if self._has_had_rows:
+        if self._has_rows:
             self._watch_for_staging(field)
 
     def _watch_for_staging(self, field: str) -> None:
