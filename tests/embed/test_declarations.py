@@ -102,12 +102,29 @@ def test_a_handler_in_fortran_may_test_a_region_again(connect, flag):
         assert [client["gauges"].tally().wait().pieces for _ in range(2)] == [2, 2]
 
 
-@pytest.mark.parametrize(("bounds", "sign"), [("low = 1e-300, high = 1", 1), ("low = -1, high = -1e-300", -1)])
-def test_a_float32_whose_range_leaves_out_zero_takes_nothing_that_becomes_zero(bounds, sign):
-    sized, plain = declarations.params(f"a = {{type = 'float32', {bounds}}}, b = {{type = 'float', {bounds}}}").values()
-    check_range("a", sign * 1e-40, sized.low, sized.high)
-    declarations.check_holds("float32", "a", sized, sign * 0.5)
+@pytest.mark.parametrize(
+    ("limits", "taken", "refused"),
+    [
+        ("low = 1e-300, high = 1", 1e-40, 1e-50),
+        ("low = -1, high = -1e-300", -1e-40, -1e-50),
+        ("low = 0, high = 0.999999999", 0.9999999, 0.999999999),
+        ("low = 0.01, high = 0.1", 0.1, 0.11),
+        ("low = 0, high = 6.283185307179586, default = 6.283185307179586", 6.283185307179586, 6.2832),
+    ],
+)
+def test_a_float32_takes_no_value_that_rounding_would_carry_out_of_its_range(limits, taken, refused):
+    param = declarations.params(f"a = {{type = 'float32', {limits}}}")["a"]
+    check_range("a", taken, param.low, param.high)
+    declarations.check_holds("float32", "a", param, taken)
     with pytest.raises(BadRequest):
-        check_range("a", sign * 1e-50, sized.low, sized.high)
+        check_range("a", refused, param.low, param.high)
+
+
+def test_a_double_that_may_be_too_small_for_a_float32_is_not_read_as_one():
+    param = declarations.params("a = {default = 0.5, low = 1e-300, high = 1}")["a"]
     with pytest.raises(UsageError, match="declare it with type = 'float32'"):
-        declarations.check_holds("float32", "b", plain, sign * 0.5)
+        declarations.check_holds("float32", "a", param, 0.5)
+
+
+def test_a_bool_stays_one_when_the_solver_gives_its_default():
+    assert declarations.params("wet = true", [0.0])["wet"].default is False

@@ -104,3 +104,9 @@ def test_a_lazy_array_can_be_pickled_once_kernels_have_used_its_grid():
     got, dense = random_mesh(2)
     assert grid_of(got.spec).native
     assert float(pickle.loads(pickle.dumps(got.to_xarray()))["a"].mean()) == pytest.approx(dense.mean())
+
+
+def test_a_coarse_cell_has_the_mean_of_the_finer_ones_that_have_values():
+    fine = np.array([[1, 2, np.nan, np.nan], [6, np.nan, np.nan, np.nan]])
+    got = gathered([(1, (0, 0), (4, 2))], {"a": [fine]}, domain=(0, 0, 2, 1), cells=(2, 1), levels=2)
+    np.testing.assert_equal(got.to_xarray(level=0)["a"].values, [[3, np.nan]])

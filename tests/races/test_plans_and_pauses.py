@@ -233,7 +233,8 @@ def test_a_reactions_error_is_raised_once_the_pause_is_over(boot, cause):
     world = boot(toy=Hardy)
     user = world.user("ann").ready()
     if cause == "series":
-        done(user, lambda run: run.follow("sea", "tide", [0, 1e5], [-1, -3]))
+        done(user, lambda run: run.follow("sea", "tide", [0, 30, 31, 1e5], [1, 1, -1, -3]))
+        world.until(lambda: world.job.ranks[0].raised, "the series has not reached its bad values")
     step = done(user, lambda run: run.pause(60)).step
     if cause == "set":
         assert steer(user, "sea", "set", tide=-1).status == "failed"

@@ -29,7 +29,6 @@ class _Room(NamedTuple):
 
 
 _FLOAT32_MAX = float(np.finfo(np.float32).max)
-_FLOAT32_LEAST = float(np.finfo(np.float32).smallest_subnormal)
 _SIZED = {
     "int": _Room("int", -(2**31), 2**31 - 1),  # as C's int and Fortran's integer
     "int64": _Room("int", -(2**63), 2**63 - 1),
@@ -59,7 +58,10 @@ def params(text: str | None, defaults: Sequence[float] = ()) -> dict[str, Param]
     if len(defaults) > len(declared):
         raise UsageError(f"there are {len(defaults)} defaults for {len(declared)} parameters")
     for name, default in zip(declared, defaults, strict=False):
+        if declared[name].type is None and type(declared[name].default) is bool:
+            declared[name] = msgspec.structs.replace(declared[name], type="bool")
         declared[name] = msgspec.structs.replace(declared[name], default=as_type(default, declared[name]))
+    declared |= {name: _safe_to_round(declared[name]) for name, kind in sized.items() if kind == "float32"}
     # C reads both as a double, and `inflow = 120` must not refuse a client's 120.5.
     whole = [name for name, it in declared.items() if it.type is None and type(it.default) is int]
     declared |= {name: msgspec.structs.replace(declared[name], type="float") for name in whole}
@@ -86,7 +88,8 @@ def check_holds(kind: str, name: str, param: Param, value: float) -> None:
         bound is not None and room.low <= bound <= room.high for bound in (param.low, param.high)
     ):
         raise UsageError(f"{name} may be given a value that does not fit in 32 bits; declare it with type = '{kind}'")
-    if kind == "float32" and _clear_of_zero(param) != param:
+    least_size = max(param.low or 0, -(param.high or 0), 0)
+    if kind == "float32" and least_size and not np.float32(least_size):
         raise UsageError(f"{name} may be given a value that is 0 in 32 bits; declare it with type = '{kind}'")
     if math.isfinite(value) and not room.low <= value <= room.high:  # It was logged under another declaration.
         raise UsageError(f"{name} is {value}, which does not fit in 32 bits")
@@ -101,17 +104,23 @@ def _within(kind: str, name: str, param: Param) -> Param:
     high = room.high if param.high is None else min(param.high, room.high)
     if kind == "int" and isinstance(param.default, int) and not room.low <= param.default <= room.high:
         raise UsageError(f"{name}'s default does not fit in 32 bits; declare it with type = 'int64'")
-    param = msgspec.structs.replace(param, low=low, high=high)
-    return _clear_of_zero(param) if kind == "float32" else param
+    return msgspec.structs.replace(param, low=low, high=high)
 
 
-def _clear_of_zero(param: Param) -> Param:
-    """A range that leaves out 0 must also leave out the numbers that become 0 in a float32."""
-    if 0 < (param.low or 0) < _FLOAT32_LEAST:
-        return msgspec.structs.replace(param, low=_FLOAT32_LEAST)
-    if -_FLOAT32_LEAST < (param.high or 0) < 0:
-        return msgspec.structs.replace(param, high=-_FLOAT32_LEAST)
-    return param
+def _safe_to_round(param: Param) -> Param:
+    """A float32's limits move inwards if they would round to other numbers outside the range, as 1e-300 does to 0.
+
+    A limit such as 0.1 stays, since its float32 is written in the same way. No limit passes the default.
+    """
+
+    def moved(limit: Any, inwards: int) -> float:
+        rounded = np.float32(limit)
+        if (float(str(rounded)) - limit) * inwards >= 0:
+            return limit
+        inner = float(np.nextafter(rounded, np.float32(inwards * math.inf)))
+        return inner if param.default is None or (param.default - inner) * inwards >= 0 else param.default
+
+    return msgspec.structs.replace(param, low=moved(param.low, 1), high=moved(param.high, -1))
 
 
 def _bounded(name: str, param: Param) -> Param:

@@ -1,6 +1,7 @@
 """Paints any box of one level's regular grid from a mesh's patches, and reads only the patches that it touches.
 
 Coarser cells are repeated. Finer ones are averaged, each by its area, and then only those that no finer one covers.
+As in the view `mean`, a cell that is NaN or masked has no weight.
 """
 
 from __future__ import annotations
@@ -138,6 +139,8 @@ class Canvas:
             is_selected = self._region.contains(*centres)
         if fields.missing and fields.spec.nested and own_level < fields.spec.levels - 1:
             is_selected = is_selected & ~self._maybe_covered(max(level, self.level), lo, hi)
+        if values is not None and self.averages and (is_missing := np.isnan(values)).any():
+            is_selected = is_selected & ~is_missing
         if values is None:
             values = is_selected
         elif is_selected is True and not self.averages:
