@@ -297,3 +297,14 @@ def test_a_scalar_that_grows_has_no_value_until_it_shrinks_and_the_run_goes_on(t
     assert what_if.checkpoint_step == saved.step
     with what_if.start([sys.executable, "-m", "livesteer.bmi", model, tmp_path / "zoo"]) as other:
         assert np.ravel(other["outputs"].values().value["total"]).tolist() == [1]
+
+
+def test_a_refused_set_has_changed_nothing_and_ends_no_series(tmp_path):
+    with steered(tmp_path, "tests.bmi.models:Sunny", "zoo") as run:
+        inputs = run["inputs"]
+        series = inputs.follow("sun", [0, 1e6], [0, 1e6]).wait()
+        outcome = inputs.set(rain=-1, sun=-5).wait()
+        assert (outcome.status, outcome.changed) == ("failed", ()) and "stays" not in outcome.error
+        seen = wait_until(lambda: (it := inputs.values()).step > outcome.step + 2 and it)
+        assert seen.value == {"rain": 2, "sun": pytest.approx(seen.time)}
+        assert run.cancel(series.index).wait().status == "applied"

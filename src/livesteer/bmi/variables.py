@@ -23,7 +23,6 @@ _GRIDLESS = ("scalar", "vector", "none")
 _UNSIZED = {"float": "f8", "real": "f4", "double precision": "f8", "int": "i8", "long": "i8", "integer": "i4"}
 _VALID = "{}__valid"  # the field that is 0 where a variable is masked
 _ROUNDING = 5e-7  # A model may convert a value's unit, and keep it in 32 bits.
-_NO_CELLS = np.empty(0, np.intc)
 _SUFFIXES = {"node": "", "edge": "_edges", "face": "_faces"}
 
 
@@ -73,8 +72,8 @@ class Variable:
         self._steering = steering
         self._model = model
         self._sent: _Sent | None = None
-        self._changed = _NO_CELLS  # The writes of the step `_changed_at` have changed the cells with these indices.
-        self._changed_at = -1
+        self._is_changed = np.zeros(0, bool)  # For each cell, whether a write of the step `_changed_at` has changed it.
+        self._changed_at: int | None = None
         self.name = name
         self.is_input = is_input
         self.dtype = _dtype_of(model, name)
@@ -143,16 +142,16 @@ class Variable:
         may_send_part = self.grid is not None and _rules(self._steering).sends_changed_cells
         if not (may_send_part and hasattr(self._model, "set_value_at_indices")):
             return False
-        earlier = self._changed if self._changed_at == self._steering.step else _NO_CELLS
-        indices = np.union1d(earlier, changes(own, values)).astype(np.intc)
-        self._changed, self._changed_at = indices, self._steering.step
-        if len(indices) == len(values):
+        if self._changed_at != self._steering.step:
+            self._is_changed, self._changed_at = np.zeros(len(values), bool), self._steering.step
+        self._is_changed[changes(own, values)] = True
+        if len(indices := np.flatnonzero(self._is_changed)) == len(values):
             return False
         with suppress(Exception):
-            self._model.set_value_at_indices(self.name, indices.copy(), values[indices])
-        now = np.ma.getdata(self._ask())
-        has_them = np.allclose(now[indices], values[indices], rtol=_ROUNDING, atol=0, equal_nan=True)
-        return bool(has_them or len(changes(asked, now)))
+            self._model.set_value_at_indices(self.name, indices.astype(np.intc), values[indices])
+        if len(changes(asked, now := np.ma.getdata(self._ask()))):
+            return True
+        return np.allclose(now[indices], values[indices], rtol=_ROUNDING, atol=0, equal_nan=True)
 
     def as_value(self) -> Any:
         values = self.get()
@@ -228,10 +227,14 @@ class Scalars:
 
     def _put_back(self, variables: list[Variable]) -> None:
         """The model may have taken some of a refused command's values, or be holding them for its next update."""
+        before = dict(self._fetched)
         for it in variables:
-            if (before := self._fetched[it.name]) is not None:
+            if before[it.name] is not None:
                 with suppress(Exception):
-                    it.set(before)
+                    it.set(before[it.name])
+        self.fetch()
+        kept = [name for name, value in self._fetched.items() if _is_same(value, before[name])]
+        self._steering._publisher.bindings.edited -= {f"{self._parameters.spec.name}.{name}" for name in kept}
 
 
 def _is_same(one: Any, other: Any) -> bool:

@@ -305,6 +305,10 @@ class Applier:
             return result
         changed, dealt = self.verdicts.gather(self._bindings.edited | self._by_builtin, self._digest_pieces())
         words = "; what it had written was put back" * self._has_put_back + _sequel(command, result, changed)
+        # A reaction may have put back all that a set of parameters has changed, as the driver of BMI models does.
+        is_set = command.builtin and not command.parts and "field" not in command.args
+        if is_set and result.cause is Cause.REACTION and not changed and self.rules.resends_old_values:
+            result = replace(result, undone=True)
         return replace(result, changed=changed, dealt=dealt, error=end_with(result.error, words))
 
     def _digest_pieces(self) -> int:
