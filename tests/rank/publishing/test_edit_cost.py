@@ -276,3 +276,12 @@ def test_a_reader_that_races_edits_is_right_or_knows_that_it_lost(tmp_path):
         stop.set()
         solver.join()
     assert solver.exitcode == 0
+
+
+def test_a_paused_frame_does_not_name_rows_that_the_solver_may_still_write(tmp_path):
+    scene, bed = edited(tmp_path)
+    scene.water.edit("bed", [2])[2] = 5
+    scene.publisher.bindings.unfinished = True
+    scene.publish(lasting=True)
+    bed[2] = -7
+    assert (scene.read(scene.serial, "bed")[2] == 5).all()
