@@ -330,3 +330,13 @@ def test_a_line_of_nothing_but_units_is_not_passed_over(tmp_path, text, units):
 def test_a_unit_in_a_title_counts_for_a_column_that_states_none_and_could_have_it(above, units):
     data = f"{above}\n0,10\n10,900\n".encode()
     assert [it.unit for it in parse_series("a", data, "inflow", ("1", "2"), None, Cures(), ("s", "m3/s"))] == units
+
+
+@pytest.mark.parametrize("error", ["#NV", "#N/D", "#\u0417\u041d\u0410\u0427!", "#\u00a1VALOR!", "########", '"#NV"'])
+@pytest.mark.parametrize("delimiter", [",", ";", "\t"])
+def test_a_spreadsheets_error_in_any_language_is_no_comment(tmp_path, error, delimiter):
+    text = "time,inflow\n0,1\n{},900\n20,3\n".replace(",", delimiter)
+    with pytest.raises(BadRequest, match="line 3"):
+        read(tmp_path, text.format(error))
+    for comment in ("#10", "# 10", "#-1", "#gauge", "# NV"):
+        assert read(tmp_path, text.format(comment))[0].numbers == [0, 20]

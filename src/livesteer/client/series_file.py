@@ -21,6 +21,8 @@ _HEAD_LINES_MAX = 1000
 _DELIMITERS = ("\t", ";", "|", ",", " ")  # A comma comes late, since it may be part of a number.
 _FIGURE = re.compile(r"[-+\u2212]?[.,]?\d")  # A number or a date begins so.
 _COMMENT = re.compile(r'[\s"]*#(?!N/A|[A-Z/0]+[!?])[#\s]*')  # but not a spreadsheet's error
+# In other languages such an error has no small letters, or is all marks, and stands in a row of figures.
+_ERROR_ROW = re.compile(r'[\s"]*#([^\s\d"+.,;|-][^\s",;|]*)"?[\t,;|][\s"]*[-+\u2212]?[.,]?\d')
 _SUMMARY = re.compile(r"(?i)((sub|grand )?totals?|sum|mean|average|count)\W*")
 
 
@@ -101,7 +103,7 @@ def parse_series(
 
 def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures, takes: tuple[str, str]) -> list[Column]:
     lines = [
-        Line(number, it[mark.end() :], True) if (mark := _COMMENT.match(it)) else Line(number, it, False)
+        Line(number, it[mark.end() :], True) if (mark := _comment_mark(it)) else Line(number, it, False)
         for number, it in enumerate(text.splitlines(), 1)
         if it.strip(' \t,;|"#')
     ]
@@ -128,6 +130,11 @@ def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures, takes
         check_no_dates(cells[::2], times.numbers)
     check_no_marks(cells[1::2], values.numbers)
     return [times, values]
+
+
+def _comment_mark(line: str) -> re.Match[str] | None:
+    error = _ERROR_ROW.match(line)
+    return None if error and error[1] == error[1].upper() else _COMMENT.match(line)
 
 
 def _delimiter(lines: list[Line]) -> str:
