@@ -9,10 +9,12 @@ import pytest
 
 from livesteer import BadRequest
 from livesteer.budget import lane_choice
+from livesteer.front.outlet import Outlet
 from livesteer.rank.publishing.publisher import Publisher
 from livesteer.wire import api, tree
 from livesteer.wire.tree import FOLLOWED_S
 from tests.races.support import outcome
+from tests.simulator.seams import watch
 from tests.support.races.accounts import Binding
 from tests.support.races.subscriptions import LANES, gaps, watching
 
@@ -236,3 +238,19 @@ def test_queries_that_take_much_of_the_budget_are_all_served_at_fewer_boundaries
     last = {it.step for it in replies if it.step > world.job.step - 200}
     overhead = user.call(lambda run: run.status()).overhead
     assert (len(last) > 190 and overhead < 0.0425) if subscribed else (len(last) < 180 and overhead < 0.03)
+
+
+def test_a_subscriber_who_joins_others_waits_its_own_interval(boot):
+    world = boot()
+    first, late = world.user("ann").ready(), world.user("bob").ready()
+    request, pushed_at = api.Subscribe(99, "row", "sum", {"field": "level"}, interval_s=4.0), {}
+
+    def note(outlet, *_):
+        pushed_at.setdefault(outlet, []).append(world.now)
+
+    with watch(Outlet, "push", before=note):
+        for user in (first, late):
+            user.process.call_soon(user.run.session.gateways.link.send, request)
+            world.run(3.5)
+        world.run(10)
+    assert [len(it) >= 3 and min(np.diff(it)) > 3.9 for it in pushed_at.values()] == [True, True]

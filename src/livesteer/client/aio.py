@@ -461,10 +461,9 @@ class Run:
         """As an object's `kept`. `at_step` or `at_time` chooses the newest stored map at or before that."""
         if object not in self.known:
             await self.objects(timeout)
-        args = past.moment(name, at_step, at_time, order)
-        found = await tracks.kept(
-            self.session.request, self[object].spec, args, seconds(timeout, self.timeout), last_kept
-        )
+        args = past.moment(name, at_step, at_time, order) | {"object": object}
+        specs = {name: it.spec for name, it in self.known.items()}
+        found = await tracks.kept(self.session.request, specs, args, seconds(timeout, self.timeout), last_kept)
         whole(found, allow_partial)
         return found
 

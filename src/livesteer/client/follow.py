@@ -53,7 +53,7 @@ class Follower:
     async def next(self) -> tuple[api.Reply, int] | None:
         """The next update and the number skipped before it, or None after the run's last step.
 
-        It waits for as long as the run answers, however slow its steps, and may be called again after an error.
+        It waits however slow the steps are, and for a dead run to be resumed. It may be called again after an error.
         """
         session, loop, every = self._session, self._session.loop, self._request.every
         if self._is_asked:
@@ -167,7 +167,7 @@ class Follower:
             return False
         status = await self._session.request(api.Inspect(0), self._status_timeout_s)
         is_resuming = status.state == "waiting" and status.attempt > self._last.attempt
-        return is_resuming or status.state in ("running", "paused", "stalled")
+        return is_resuming or status.state in ("running", "paused", "stalled", "dead")
 
     def _warn(self, reason: str) -> None:
         if not self._has_warned:

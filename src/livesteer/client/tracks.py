@@ -39,12 +39,17 @@ async def read(
     return Reply(first, spec, api.TRACKED, {"field": result["name"], "axis": result.get("axis", "z")})
 
 
-async def kept(request: Request, spec: ObjectSpec, args: dict[str, Any], timeout_s: float, last_kept: bool) -> Kept:
+async def kept(
+    request: Request, specs: Mapping[str, ObjectSpec], args: dict[str, Any], timeout_s: float, last_kept: bool
+) -> Kept:
+    """A track knows enough of its mesh to be read once that has been deleted."""
     from livesteer.client.kept import Kept  # which loads the views
 
-    answer = await _fetch(request, api.KEPT, args | {"object": spec.name}, timeout_s, last_kept)
-    answer.result.pop("space", None)
-    return Kept(answer, spec)
+    answer = await _fetch(request, api.KEPT, args, timeout_s, last_kept)
+    name, space = args["object"], answer.result.pop("space", None)
+    if name not in specs and not space:
+        raise BadRequest(f"{name} has been deleted, so read this record's maps with `recorded` or `series`")
+    return Kept(answer, specs.get(name) or ObjectSpec(name, "mesh", **space))
 
 
 async def _fetch(request: Request, view: str, args: dict[str, Any], timeout_s: float, last_kept: bool) -> api.Reply:

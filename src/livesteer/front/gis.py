@@ -103,7 +103,9 @@ class GisRoutes:
             return _ask(request, replace(query, timeout_s=timeout_s, seen=options.newest_seen), options)
 
         async with self._turn(connection.caller.user, options.timeout):
-            kept = await tracks.kept(fetch, spec, asked, options.timeout, options.last_kept)
+            kept = await tracks.kept(
+                fetch, {spec.name: spec}, asked | {"object": spec.name}, options.timeout, options.last_kept
+            )
             reply = whole(kept, options.allow_partial)
             with http.reserved(connection, 2 * kept.value.nbytes, exists=True):
                 reply = await asyncio.wrap_future(self._tracer.submit(kept.answer, view, args)) if view else kept

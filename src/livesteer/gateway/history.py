@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from livesteer.gateway.past.service import Past
-from livesteer.gateway.placing import searched_box
+from livesteer.gateway.placing import searched_boxes
 from livesteer.gateway.run_state import RunState
 from livesteer.log.acting import Move
 from livesteer.log.footprints import Search
@@ -49,7 +49,7 @@ async def read_history(
     """`specs` are the run's objects, as far as they are known."""
     if not 1 <= request.limit <= HISTORY_MAX or min(request.after or 0, request.before or 0) < 0:
         raise BadRequest(f"history takes a limit from 1 to {HISTORY_MAX}, after an index of 0 or more")
-    search = _search_for(request, specs)
+    searches = _searches_for(request, specs)
     await log.refresh()
     head, after, newest = log.head, request.after or 0, request.after is None
     before = head + 1 if request.before is None else min(request.before, head + 1)
@@ -57,24 +57,31 @@ async def read_history(
         return await _still_to_run(log, request)
     if request.forcings:
         indices = [it.index for it in await _schedules_and_forcings(log, run_state) if it.kind == FOLLOW]
-    elif search:
-        indices = await log.index.find(search, after, before, request.limit, newest)
+    elif searches:
+        found = [await log.index.find(it, after, before, request.limit, newest) for it in searches]
+        indices = sorted(set().union(*found), reverse=newest)[: request.limit]
     else:
         indices = list(range(after + 1, before)[:: -1 if newest else 1][: request.limit])
     records = await records_of(log, indices)
     return api.Records(request.id, records, head, len({it.index for it in records}) < len(indices))
 
 
-def _search_for(request: api.History, specs: Mapping[str, ObjectSpec]) -> Search | None:
+def _searches_for(request: api.History, specs: Mapping[str, ObjectSpec]) -> list[Search]:
+    """One for each coordinate system that the region is converted to."""
     object, field, region = request.object, request.field, request.region
     if object is None and field is None and region is None and request.user is None:
-        return None
+        return []
     if isinstance(region, str) and object is not None and object not in specs:
         raise BadRequest(f"the object {object[:100]!r} is not declared now, so give the region by its coordinates")
-    box = None if region is None else searched_box(region, specs.get(object or ""), specs.values())
     lacking_field = [it.name for it in specs.values() if field and field not in it.fields and field not in it.params]
-    lacking_space = [it.name for it in specs.values() if box and not it.traits.spatial]
-    return Search.for_history(object, field, request.user, box, lacking_field, lacking_space)
+    if region is None:
+        return [Search.for_history(object, field, request.user, None, lacking_field)]
+    lacking_space = [it.name for it in specs.values() if not it.traits.spatial]
+    boxes = searched_boxes(region, specs.get(object or ""), list(specs.values()))
+    return [
+        Search.for_history(object, field, request.user, box, lacking_field, lacking_space, others)
+        for box, others in boxes
+    ]
 
 
 async def records_of(log: CommandLog, indices: list[int], with_actions: bool = True) -> list[api.Record]:

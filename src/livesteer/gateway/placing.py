@@ -41,6 +41,26 @@ def write_margin(spec: ObjectSpec, args: dict[str, Any]) -> tuple[float, ...]:
     return tuple(map(grid_of(spec).thickest, range(spec.dim)))
 
 
+def searched_boxes(wire: Any, spec: ObjectSpec | None, run: list[ObjectSpec]) -> list[tuple[Box, list[str]]]:
+    """As `searched_box`, for GeoJSON in each of the run's systems that can show it, with the objects in the others."""
+    systems: dict[str, list[ObjectSpec]] = {}
+    for it in run if isinstance(wire, dict) and not (spec and spec.domain) else ():
+        if it.domain and it.crs:
+            systems.setdefault(next((known for known in systems if crs.same(known, it.crs)), it.crs), []).append(it)
+    if len(systems) < 2:
+        return [(searched_box(wire, spec, run), [])]
+    found, errors = [], []
+    for own in systems.values():
+        others = [it.name for it in run if it.crs and it not in own]
+        try:
+            found.append((searched_box(wire, None, own), others))
+        except BadRequest as error:
+            errors.append(error)
+    if not found:
+        raise errors[0]
+    return found
+
+
 def searched_box(wire: Any, spec: ObjectSpec | None, run: Iterable[ObjectSpec]) -> Box:
     """Of a region by which the history is filtered. Without an object, it is in the coordinates of the run's meshes."""
     spaces = [spec] if spec and spec.domain else [it for it in run if it.domain]

@@ -172,6 +172,8 @@ class Subscriptions:
             last = replace(answered, step=last.step) if last and is_past else answered
             cadence = topic.cadences[pace] = Cadence(topic, *pace, last, self._loop.time())
             self._cadences[cadence] = None
+        elif request.interval_s > _RECENT_S:
+            subscriber.free_at = self._loop.time() + request.interval_s - _RECENT_S
         subscriber.cadence = cadence
         cadence.subscribers[subscriber] = None
         self._counters["subscriptions_opened"] += 1

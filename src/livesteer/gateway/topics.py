@@ -46,7 +46,10 @@ class Sink(Protocol):
 
 
 class Subscriber:
-    __slots__ = ("cadence", "caller", "held_since", "is_closed", "is_owed", "last", "request", "roomless_since", "sink")
+    __slots__ = (
+        *("cadence", "caller", "free_at", "held_since", "is_closed", "is_owed", "last", "request", "roomless_since"),
+        "sink",
+    )
 
     def __init__(self, caller: Caller, request: api.Subscribe | api.SubscribeAll, sink: Sink) -> None:
         self.caller = caller
@@ -54,6 +57,7 @@ class Subscriber:
         self.sink = sink
         self.last = request.after
         self.cadence: Cadence | None = None  # from its first answer on
+        self.free_at = -math.inf  # It has joined others out of their turn, and its own interval lasts until then.
         self.is_owed = False
         self.is_closed = False
         self.held_since = math.inf  # It has waited from then on for its first update, with no word.
@@ -70,6 +74,7 @@ class Subscriber:
         If it had to be as new as all answers since, a quick subscription would starve a slower one.
         """
         request, shown = self.request, update.shown
+        is_due = is_due and update.made_at >= self.free_at
         every = request.every if is_due or self.is_owed else updates.EVERY_MAX
         if self.is_closed or not updates.is_news(shown, self.last, every):
             return

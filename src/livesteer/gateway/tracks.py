@@ -75,7 +75,7 @@ class Tracks:
     async def look_up(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         """The track as it is now."""
         run_state = self._run_state
-        if query.last_kept and (run_state.stuck or not run_state.is_current):
+        if query.last_kept and (run_state.stuck or not run_state.is_current or self._are_ranks_gone()):
             sheet = await self._from_store(asked, Unavailable(_NO_COPY), last_kept=True)
             await self._store.note_lacks(sheet, query.seen, is_last=True)
         else:
@@ -245,7 +245,8 @@ class Tracks:
     async def _ended(self, asked: api.Tracked, seen: api.Seen, deadline: float) -> Sheet | None:
         """The copy from the track's last step, if the run's ranks are gone."""
         run_state, store = self._run_state, self._store
-        if run_state.is_current or not (sheet := await store.read(asked.name, asked.order)):
+        is_live = run_state.is_current and not self._are_ranks_gone()
+        if is_live or not (sheet := await store.read(asked.name, asked.order)):
             return None
         if sheet.order.closed_step is not None:
             may_change = asked.order is None  # Ranks that are yet to be heard may have a newer track of that name.
@@ -255,7 +256,19 @@ class Tracks:
             return None
         if may_change:
             await self.until(lambda: run_state.is_current or run_state.has_no_ranks, deadline)
-        return None if run_state.is_current else sheet
+        if not run_state.is_current:
+            return sheet
+        live = run_state.expected_monitors().live.get(asked.name)
+        if live and asked.order in (None, live.index):
+            is_newest = sheet.ended and (sheet.attempt, sheet.order.index) == (run_state.attempt, live.index)
+        else:
+            is_newest = sheet.order.closed_step is not None
+        return sheet if is_newest and self._are_ranks_gone() else None
+
+    def _are_ranks_gone(self) -> bool:
+        """Whether the ranks that this gateway has heard of are dead, or have been out of its reach for a while."""
+        run_state = self._run_state
+        return run_state.dead or (not run_state.heard and run_state.given_up(self._loop.time()))
 
     async def _from_store(self, asked: api.Tracked, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
         sheet = await self._store.read(asked.name, asked.order)

@@ -117,6 +117,7 @@ class Search(NamedTuple):
         box: Box | None = None,
         lacking_field: Iterable[str] = (),
         lacking_space: Iterable[str] = (),
+        left_out: Iterable[str] = (),
     ) -> Search:
         """A solver's own command writes all of its object, so the caller names the objects that lack what is sought."""
         if field is not None:
@@ -126,6 +127,7 @@ class Search(NamedTuple):
         objects, users = _ANY if object is None else _span(object), _NAMED if user is None else _span(user)
         unless = [_probe(_span(it), _ONLY_OF_ALL_FIELDS, _ANY, EVERYWHERE) for it in lacking_field]
         unless += [_probe(_span(it), _ANY, _ANY, _ONLY_EVERYWHERE) for it in lacking_space]
+        unless += [_probe(_span(it), _ANY, _ANY, EVERYWHERE) for it in left_out]
         return cls([_probe(objects, it, users, box or EVERYWHERE) for it in fields], unless)
 
 
