@@ -107,7 +107,7 @@ def test_a_parameter_counts_by_its_default_and_not_by_what_the_solver_reports_in
 def test_a_field_that_only_the_parent_could_read_or_that_is_on_a_device_is_not_compared(monkeypatch):
     whole, lacking = sketched(STATE), sketched(STATE | {"depth": None})
     assert (sketch.not_compared(whole, lacking), sketch.not_compared(lacking, whole)) == (["river['depth']"], [])
-    monkeypatch.setattr(sketch, "Remote", np.ndarray)
+    monkeypatch.setattr(sketch.Mesh, "array", lambda *_: sketch.Remote(np.dtype(float), (1,), False))
     on_device = sketched(STATE, ranks=2, width=12)
     for pair in ((whole, on_device), (on_device, whole), (on_device, on_device)):
         assert "water['level']" in sketch.not_compared(*pair) and not sketch.differing(*pair)

@@ -126,7 +126,9 @@ def _blocks(owner: Any, field: str) -> _Blocks:
             yield block, [_angles(first + np.arange(block.size)[None], 0)]
     else:
         if isinstance(values := owner.array(field) if field else np.ones(len(owner.rows.ids)), Remote):
-            raise _OnADevice
+            if values.whole is None:
+                raise _OnADevice
+            values = values.whole  # It is in the host's memory, as a field that only has a setter is.
         yield from _patches(owner, field, values) if isinstance(owner, Mesh) else _rows(owner, field, values)
 
 
