@@ -47,5 +47,7 @@ These are one rank's CPU times in ms for an `add`, as the best of nine on a busy
 
 A `set` of an array over the whole domain takes 10 ms, as it did.
 
+**What a comparison with Shapely found in the first version.** On faces and vertices it looked for a polygon's edge among the cells' boxes, so it gave a wrong figure, or raised and had the write rejected. And its whole was off by up to 3% where a polygon crossed a wall. The test now has both.
+
 **A wrong guess.** The first version sent every number that might round by 0.01% down the general path, which took 28 ms for the last row. The kernel now adds it as before, and one flat copy of the cells is measured.
 That cost is also why there is a floor. With none, nearly every `add` to a float32 field would take five times as long, and have a `shortfall`.

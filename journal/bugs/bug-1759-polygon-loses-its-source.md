@@ -10,6 +10,6 @@ A model found three such cases in plain use. A polygon across two levels lost 16
 
 **What is left.** No rank knows the sum. If a node is not heard, or the outcome comes from a checkpoint after a crash, `pieces` is `None`, and only the older predictions can make it `partial`. A strict expected failure in the same file shows that. A branch measures again only a write that was `partial` in its parent.
 
-**Test.** `tests/commands/test_small_losses.py` holds 375 random cases on five kinds of mesh against Shapely, to a part in ten million, and has these three by themselves. They failed before. `tests/races/test_builtin_writes.py` resumes from before and after such a write.
+**Test.** `tests/commands/test_small_losses.py` holds 450 random cases on six kinds of mesh against Shapely, to a part in ten million, and has these three by themselves. They failed before. `tests/races/test_builtin_writes.py` resumes from before and after such a write.
 
 **Cost.** An array's write whose edge cuts cells takes a rank 1.4 to 2 times as long.

@@ -71,6 +71,30 @@ class Triangles:
         return total
 
 
+class Vertices:
+    """Two ranks share a column of vertices. Those on a wall stand for half a cell."""
+
+    dim = 2
+
+    def __init__(self):
+        self.arrays = [np.zeros((9, 7)), np.zeros((9, 7))]
+
+        def declare(steering, rank):
+            fields = {"f": Field(writable=True, association="vertex")}
+            mesh = steering.mesh("m", domain=(0, 0, 120, 80), cells=(12, 8), fields=fields)
+            mesh.set_layout(0, (6 * rank, 0), (6 * rank + 6, 8))
+            mesh["f"] = lambda: self.arrays[rank]
+            return mesh
+
+        self.ranks = Ranks(declare, 2)
+
+    def take_integral(self):
+        total = sum([np.trapezoid(np.trapezoid(it, dx=10), dx=10) for it in self.arrays])
+        for it in self.arrays:
+            it[...] = 0
+        return total
+
+
 HALVES = [(0, (0, 0), (6, 8)), (0, (6, 0), (12, 4)), (0, (6, 4), (12, 8))]
 MESHES = {
     "uniform": lambda random: Boxes([(2, (16 * it, 0), (16 * it + 16, 32)) for it in range(3)], 3, levels=3),
@@ -79,6 +103,7 @@ MESHES = {
     "layered": lambda random: Boxes(
         [(1, (0, 0, 0), (24, 16, 2)), (0, (0, 0, 1), (12, 8, 3))], 2, cells=(12, 8, 3), levels=2
     ),
+    "vertices": lambda random: Vertices(),
     "triangles": lambda random: Triangles(3, random),
 }
 
@@ -90,7 +115,7 @@ def write(mesh, name="write", **args):
 def some_shape(random, kind):
     if kind == "box":
         return shapely.box(*random.uniform((1, 1), (50, 30)), *random.uniform((70, 50), (119, 79)))
-    blobs = [shapely.MultiPoint(random.uniform((1, 1), (119, 79), (7, 2))).convex_hull for _ in range(2)]
+    blobs = [shapely.MultiPoint(random.uniform((-20, -9), (140, 89), (7, 2))).convex_hull for _ in range(2)]
     return blobs[0] if kind == "convex" else (blobs[0] | blobs[1]) - shapely.Point(60, 40).buffer(12, 3)
 
 
@@ -103,9 +128,12 @@ def test_what_an_edge_has_lost_is_reported_exactly(name, kind):
         shape = some_shape(random, kind)
         values = random.uniform(random.choice([-1, 0.5]), 1, random.integers(1, 9, mesh.dim))
         region = shape.bounds if kind == "box" else polygon(shape)
-        receipt = mesh.ranks.receipt(mesh.ranks.command("write", field="f", value=values, region=region, how="add"))
+        array = {"value": values, "resample": "mean"}
+        receipt = mesh.ranks.receipt(mesh.ranks.command("write", field="f", region=region, how="add", **array))
         xs, ys = [np.linspace(*shape.bounds[axis::2], values.shape[-1 - axis] + 1) for axis in (0, 1)]
-        shares = shapely.area(shapely.box(xs[:-1], ys[:-1, None], xs[1:], ys[1:, None]) & shape)
+        shares = shapely.area(
+            shapely.box(xs[:-1], ys[:-1, None], xs[1:], ys[1:, None]) & shape & shapely.box(0, 0, 120, 80)
+        )
         amounts = values * shares * (30 / len(values) if mesh.dim == 3 else 1)
         lost, size = amounts.sum() - mesh.take_integral(), np.abs(amounts).sum()
         (tally,) = receipt.tallies

@@ -214,11 +214,13 @@ def _stage_array(
         asked = array if is_whole else Stretched(grid, values, box, radians, grid.box(region.bounds))
         for block in () if asked.covers_domain else asked.lay_over(_find(write, region, overlapping)):
             write.fall_short(asked.straddled(block, region))
-        write.count(edge_losses.of_box(write, _find, grid, asked, region, radians))
+        if target.rules.measures_losses:
+            write.count(edge_losses.of_box(write, _find, grid, asked, region, radians))
     elif is_checked:
         corners, walls = np.reshape(box, (2, 3)), np.array([grid.low, grid.high])
         write.fall_short(InPolygon(values, corners, region, walls).straddled(grid, target.layout))
-        write.count(edge_losses.of_polygon(write, _find, grid, values, corners, region, radians))
+        if target.rules.measures_losses:
+            write.count(edge_losses.of_polygon(write, _find, grid, values, corners, region, radians))
     return _stage_cells(write, array.lay_over(found), partial(array.reduce, method=resample))
 
 

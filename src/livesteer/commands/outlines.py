@@ -228,10 +228,11 @@ def patches_near(
 
 def touched(spec: ObjectSpec, layout: Layout, line: Region, stacked: bool, stagger: int) -> list[PatchCells]:
     """The cells of each level that a line touches, if only at an edge or a corner, or that an outline crosses."""
-    grid, outline, found = grid_of(spec), Outline(line), []
+    grid, outline, found = grid_of(spec).staggered(stagger), Outline(line), []
     spare = np.array([grid.thinnest(0), grid.thinnest(1)]) / 4
     box = Region(tuple((np.reshape(line.bounds, (2, 2)) + np.outer((-1, 1), spare)).ravel().tolist()))
-    for _, own in patches_near(spec, layout, outline, spare):
+    reach = np.array([grid.thickest(0), grid.thickest(1)]) if stagger else spare  # A face's box juts out of its patch.
+    for _, own in patches_near(spec, layout, outline, reach):
         patches = Layout(layout.level[own], layout.lo[own], layout.hi[own], layout.row[own])
         if blocks := overlapping(spec, patches, box, True, stagger):
             crossed = Crossed(outline, grid, blocks)

@@ -28,6 +28,12 @@ class InPolygon:
 
     def magnitude(self) -> float:
         """The integral of its absolute values."""
+        y0, x0, slope = self._edges[self._edges[:, EDGE_SLOPE] != 0][:, [EDGE_Y0, EDGE_X0, EDGE_SLOPE]].T
+        at_walls = y0 + (self._walls[:, :1] - x0) / slope
+        return float(self._within(at_walls.ravel())[2][1].sum())
+
+    def rough_magnitude(self) -> float:
+        """It is a little off if the polygon crosses a wall. Logs hold fates that were decided by it."""
         return float(self._within(self._bounds[:, 1])[2][1].sum())
 
     def straddled(self, grid: Grid, layout: Layout) -> Shortfall | None:

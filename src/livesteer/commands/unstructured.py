@@ -80,7 +80,8 @@ def write_values(
             write.fall_short(_across_polygon(topology, array, region, walls))
         elif (np.reshape(region.bounds, (2, 2)).clip(*walls) != walls).any():
             write.fall_short(_straddled(topology, array, region, walls))
-        write.count(_lost_at_edge(topology, array, region, walls))
+        if target.rules.measures_losses:
+            write.count(_lost_at_edge(topology, array, region, walls))
     return _stage(write, rows, array.over(topology, rows, resample).values)
 
 
@@ -252,5 +253,5 @@ def _across_polygon(topology: Topology, array: _Raster, polygon: Region, walls: 
     samples = array.values[elements_at(ys, bottom, top, count), elements_at(xs, left, right, size)]
     samples = samples * weights / weights.sum(0) * topology.weights(False)[rows]
     asked, got = (samples * polygon.contains(xs, ys)).sum(0), samples.sum(0) * is_chosen
-    notable = NOTABLE * InPolygon(array.values, array.box, polygon, walls).magnitude() if len(rows) else 0.0
+    notable = NOTABLE * InPolygon(array.values, array.box, polygon, walls).rough_magnitude() if len(rows) else 0.0
     return _shortfall(asked, got, abs(asked - got) > notable / 10)
