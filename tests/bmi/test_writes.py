@@ -75,3 +75,17 @@ def test_a_model_whose_setter_by_indices_is_a_stub_gets_whole_arrays(stub):
     model.set_value, model.set_value_at_indices = lambda _, new: np.copyto(held, new), stub
     assert commanded(model).run("add", field="depth", value=100, region=WEST).fate == "applied"
     assert held[::4].tolist() == [101, 105, 109]
+
+
+@pytest.mark.parametrize("kind", ["uniform_rectilinear", "points"])
+@pytest.mark.parametrize(("rules", "fate"), [(7, "rejected"), (6, "applied")])
+def test_a_grid_that_has_moved_takes_no_write_for_its_old_place(kind, rules, fate):
+    held, west = DEPTHS.copy(), [500.0]
+    places = {"grid_x": lambda *_: west[0] + np.arange(12) % 4 * 10, "grid_y": lambda *_: 200.0 + np.arange(12) // 4}
+    places |= {"grid_origin": lambda *_: np.array([200, west[0]]), "grid_size": lambda _: 12}
+    model = with_inputs({"depth": held}, grid_type=lambda _: kind, **places)
+    model.set_value = lambda _, new: np.copyto(held, new)
+    ranks = commanded(model)
+    west[0] = 480
+    result = ranks.apply(ranks.command("add", field="depth", value=100, region=WEST), rules=rules)
+    assert result.fate == fate and ("grid 0 has moved" in result.error) == (held.max() < 100) == (fate == "rejected")

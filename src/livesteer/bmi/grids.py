@@ -54,6 +54,16 @@ class Grid:
         points.set_rows(np.arange(len(positions)), positions)
         return Placed(points, (len(positions),))
 
+    def check_unmoved(self) -> None:
+        """Raises if the model now puts the nodes elsewhere than it did when they were declared."""
+        now = Grid(self._model, self._number)
+        if self.type.endswith("rectilinear"):
+            is_same = len(now._lines) == len(self._lines) and all(map(np.array_equal, now._lines, self._lines))
+        else:
+            is_same = np.array_equal(now._nodes, self._nodes)
+        if not is_same:
+            raise UsageError(f"grid {self._number} has moved or changed since the first step, so places would be wrong")
+
     def count(self, location: str) -> int:
         if self.type in _STRUCTURED and (location == "node" or (location, self.rank) == ("face", 2)):
             return int((self._shape - (location == "face")).prod())

@@ -287,8 +287,14 @@ def _declare_fields(
     for key, it in masked.items():
         fields |= {it.name: replace(fields[it.name], valid=key), key: Field(dtype="uint8", writable=False)}
     owner, shape, falling = grid.declare(steering, name, location, fields=fields, **options)
+
+    def get(variable: Variable) -> np.ndarray:
+        if not steering._commands.applying or _rules(steering).refuses_moved_grids:
+            grid.check_unmoved()
+        return variable.get(shape, falling)
+
     for it in variables:
-        getter = partial(it.get, shape, falling)
+        getter = partial(get, it)
         owner[it.name] = (getter, partial(it.set, falling=falling)) if it.is_input else getter
     for key, it in masked.items():
         owner[key] = partial(it.valid, shape, falling)
