@@ -40,7 +40,7 @@ def test_a_confirmed_command_that_would_end_otherwise_stops_a_resume_and_a_repla
         assert job.ended and words in job.refusal and cure in job.refusal and job.step <= before[-1].step + 1
         for rank in job.ranks:
             with pytest.raises(UsageError, match="No new outcome has been saved"):
-                rank.steering._commands.checkpoint({}, {}, dict)
+                rank.steering._commands.checkpoint({}, {}, dict, {})
     assert outcomes(user) == before
     assert not resume(world, revise=[1]).refusal and outcomes(user) != before
     assert not world.replay(70).refusal

@@ -18,7 +18,7 @@ from pathlib import Path
 from zlib import crc32
 
 from livesteer.frames.fence import fence
-from livesteer.model.entries import ENTRY_BYTES_MAX, Entry
+from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, may_be_urgent
 from livesteer.wire import codec
 
 STAGE_BYTES = 8 << 20
@@ -27,7 +27,7 @@ _LIST_BYTES = ENTRY_BYTES_MAX // 4
 _RECORD = struct.Struct("<II")
 _decode_record = codec.decoder(list[Entry]).decode
 
-EPOCH, END, STAGED, ATTEMPT = range(4)
+EPOCH, END, STAGED, ATTEMPT, URGENT = range(5)  # URGENT is the last staged entry that may be so.
 
 
 class Mailbox:
@@ -74,7 +74,7 @@ class Mailbox:
 
     def restart(self) -> None:
         """For the agent: forget what is staged."""
-        self.ints[STAGED] = self.ints[END] = 0
+        self.ints[STAGED] = self.ints[END] = self.ints[URGENT] = 0
         self.ints[EPOCH] += 1
         fence()
 
@@ -91,6 +91,7 @@ class Mailbox:
         fence()
         self.ints[END] = end + len(data)
         self.ints[STAGED] = entries[-1].index
+        self.ints[URGENT] = max([it.index for it in entries if may_be_urgent(it.body)], default=self.ints[URGENT])
         return True
 
     def read(self, bytes_max: int) -> list[Entry]:

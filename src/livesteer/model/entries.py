@@ -65,6 +65,15 @@ class Blob(Struct, frozen=True):
         return math.prod(self.shape) * int(self.dtype[2:])
 
 
+def may_be_urgent(body: bytes) -> bool:
+    """False unless an entry is a firing, a cancel or a schedule. Looking is quicker than decoding."""
+    return b"alarm" in body or CANCEL.encode() in body or SCHEDULE.encode() in body
+
+
+def is_firing(command: Command) -> bool:
+    return not command.key and command.name == GROUP and "alarm" in command.args
+
+
 class Command(Struct, frozen=True, omit_defaults=True):
     """The body of an entry. `args` have been checked against the declaration, and are in wire form.
 

@@ -72,6 +72,7 @@ def test_a_failed_group_is_taken_back_though_the_layout_was_set_again():
     models[0].lay_out()
     result = ranks.apply(write("set", "bed", 5.0, LEFT), set_knobs(gain=1.0), ranks.command("fail"))
     assert (result.fate, result.undone, models[0].from_the_left()) == ("failed", True, [0, 0])
+    assert result.dealt  # Without it, a resume that deals the patches otherwise would have to fail on the same ranks.
 
 
 @KINDS

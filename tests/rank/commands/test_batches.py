@@ -40,6 +40,21 @@ def test_a_requests_check_sees_the_calls_before_it(run, monkeypatch, commands_ma
     assert run.steering.index == 4 and [it["gate"] for it in calls] == [1, 2, 3]
 
 
+def test_a_call_that_is_refused_ahead_ends_at_the_same_step(run):  # noqa: F811
+    def open_gate(target, gate: int):
+        if gate < 0:
+            raise ValueError("there is no such gate")
+
+    run.knobs.request(open_gate)
+    list(end_steps(run, 40))
+    send(
+        run,
+        *[Command("knobs#0", "open_gate", {"gate": it}, checked=True, queued=True, format=FORMAT) for it in (1, -1)],
+    )
+    next(end_steps(run, 1))
+    assert run.steering.index == 2
+
+
 @pytest.mark.parametrize("is_listed", [False, True])
 def test_what_the_proposal_makes_of_a_write_is_taken_back_with_it(run, is_listed):  # noqa: F811
     def stable_dt():

@@ -179,7 +179,7 @@ class Bindings:
         self.frames_unpaid = False  # True for a run's first frames, which the budget doesn't pace.
         self.withheld = False  # True if the last frame was left out, so as not to fetch fields for one of those.
         self.edited: set[str] = set()  # Each "object.field" that has been edited since a command last began.
-        self.has_new_table = False  # True if any object's table has been set since then.
+        self.has_new_table = False  # True if any object's table has been set since then, other than by `on_access`.
         self.refreshed: set[tuple[str, str]] = set()  # See boundary/looking.py.
         self.bounded: list[dict[str, Any]] = []  # The bounds of the meshes that have been given any.
         self._functions: WeakValueDictionary[Hashable, Function] = WeakValueDictionary()

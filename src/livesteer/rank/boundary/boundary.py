@@ -16,6 +16,9 @@ and `publish` would. The other boundaries are *full*. A full one may stand in `a
 
 Where steps are too short to pay for a ballot each, some boundaries have none. Nor have the *rests* of a cadence
 (budget/cadence.py), which take in and apply no new entries either. Whatever has a step of its own still runs there.
+The rests end early if steps have grown longer, or any rank holds an urgent entry (commands/urgency.py).
+
+Which shortcuts a boundary may take is decided by one set of flags (commands/needs.py).
 
 The sensor times every call. Those with nothing to do are timed by the wall clock alone, which is the cheapest.
 """
@@ -47,8 +50,9 @@ from livesteer.rank.boundary.presenter import AT_COMMANDS, Presenter
 from livesteer.rank.boundary.voter import Voter
 from livesteer.rank.collectives.comm import Timed, anywhere
 from livesteer.rank.collectives.proposal import Proposal
+from livesteer.rank.commands import needs
 from livesteer.rank.commands.commands import NOTHING, Commands
-from livesteer.rank.commands.tentative import COMMANDS_MAX, STOPPED
+from livesteer.rank.commands.tentative import COMMANDS_MAX, STOPPED, UNABLE
 from livesteer.rank.log.opening import AttemptStart
 from livesteer.rank.monitors.catching_up import GIVING_UP, CatchingUp
 from livesteer.rank.monitors.early_checkpoints import Publishing
@@ -179,11 +183,11 @@ class Boundary:
         situation, sensor = self._situation, self._sensor
         situation.is_chosen = True
         self._first_s = 0.0
-        if self._rests and not self._commands.needs_riders:
+        if self._is_bare_rest():
             return self._rest(proposal, last, began)
         waiting = self._count_waiting() if self._voter.ballot.frontier > self._ledger.applied else 0
         sensor.add_quick(began)
-        forcing = self._force_early() if self._commanding and self._commands.is_forced else []
+        forcing = self._force_early() if self._commanding and self._commands.needs() & needs.SERIES else []
         votes, is_final = self._run_first() if waiting else ([], True)
         # The solver is not asked between a command and its handler or reaction. The meeting after those carries it.
         if not is_final:
@@ -205,6 +209,8 @@ class Boundary:
         proposal.least = riders[: proposal.width] if is_final else None
         if votes or forcing:
             self._count_first(proposal, riders[proposal.width : -1], bool(forcing))
+        if self._voter.ballot.frontier > situation.due.last:
+            self._choose_failed(riders[proposal.width :][: waiting + self._ahead])
         gap_s = self._rhythm.step_s * self._rhythm.cadence
         self._ahead = min(int(_AHEAD_SHARE * gap_s / (1e-9 - riders[-1])), _AHEAD_MAX) if gap_s >= _AHEAD_FROM_S else 0
         return is_last
@@ -216,9 +222,8 @@ class Boundary:
         """
         commands, voter, presenter, sensor = self._commands, self._voter, self.presenter, self._sensor
         situation, due = self._situation, self._situation.due
-        if self._is_full or self._duties.busy or self._publisher.redeclared or self._objects.unshown:
-            return None
-        if (commanded := self._commanding) and (voter.compare_due or not commands.has_only_passed(due.last)):
+        commanded = self._commanding
+        if self._needs() & needs.BARS_ENDING_PLAINLY or (commanded and not commands.has_passed_up_to(due.last)):
             return None
         if presenter.passed_word[0] <= step:
             presenter.passed_word[0] = step + 1
@@ -269,6 +274,8 @@ class Boundary:
         if not situation.is_chosen:
             self._proposed_words = None
         presenter.is_deferring = looking.is_reopened and self._keeps_its_word()
+        if not self._agreed and self._meets_to_rest() and self._voter.rest_alone():
+            self._end_rests()
         may_start = not self._agreed and (self._skips > 0 or self._vote_alone(step))  # a ballot that has a span
         began = clock.now_s()
         looked = looking.work.end() if looking.has_asked else (0.0, 0.0)
@@ -387,6 +394,33 @@ class Boundary:
         self.presenter.forget_outside_time()
         self._sensor.start()
 
+    def _needs(self) -> int:
+        """All the flags. Unless `_commanding` is true, the commands have none that calls for `Commands.apply`."""
+        flags = self._commands.needs() if self._commanding else 0
+        if self._voter.compare_due:
+            flags |= needs.COMPARISON
+        if self._duties.busy:
+            flags |= needs.MONITORS
+        if self._publisher.redeclared or self._objects.unshown:
+            flags |= needs.DECLARATIONS
+        if self._is_full:
+            flags |= needs.UNFINISHED
+        return flags
+
+    def _is_bare_rest(self) -> bool:
+        return self._rests and not self._commands.needs() & needs.BARS_A_BARE_REST
+
+    def _meets_to_rest(self) -> bool:
+        """Whether ranks with no reduction have one at this rest. They can't if they drift, or steps are very short."""
+        rhythm = self._rhythm
+        return self._rests and not rhythm.span_steps and (self._comm.size == 1 or not rhythm.skipped_steps)
+
+    def _end_rests(self) -> None:
+        """The last frame may no longer be fresh, and requests have waited enough."""
+        self._skips, self._rests = 0, False
+        due = self._situation.due
+        due.frame = due.frame or (_FRESH if self._rhythm.regular else _NONE)
+
     def _count_step(self) -> None:
         if self._skips:
             self._skips -= 1
@@ -423,14 +457,15 @@ class Boundary:
         riders = 0
         if self._proposed_words is not None:
             riders = self._proposed_words
-            if not self._rests or self._commands.needs_riders:
-                riders += self._count_waiting() + self._ahead + 2 * self._commands.is_forced + 1
+            if not self._is_bare_rest():
+                riders += self._count_waiting() + self._ahead + (2 if self._commands.needs() & needs.SERIES else 0) + 1
         alone = not (self._reduces or voter.under_way)
-        return voter.part(vote, self._reduces and self._skips > 0, alone, riders, value)
+        is_short = self._skips > 0 if self._reduces else self._meets_to_rest()
+        return voter.part(vote, is_short, alone, riders, value)
 
     def _count_waiting(self) -> int:
         """How many words the reduction of `end_step` has for entries."""
-        if self._rests and not self._commands.is_repeating:
+        if self._rests and not self._commands.needs() & needs.BARS_RESTING_ENTRIES:
             return 0
         return min(max(self._voter.ballot.frontier - self._ledger.applied, 0), COMMANDS_MAX)
 
@@ -449,21 +484,21 @@ class Boundary:
 
     def _agree_without_ballot(self, value: float, riders: list[float] | None, began: float) -> float:
         voter, sensor = self._voter, self._sensor
+        is_urgent = self._rests and voter.holds_urgent()
         if self._rhythm.skipped_steps:  # Steps are too short to be timed one by one.
-            votes = voter.cast_short(value, began)
+            votes = voter.cast_short(value, began, is_urgent)
             sensor.add_quick(began)
             voter.short_carrier.reduce(self._untimed, votes, riders)
             began = clock.now_s()
             value, overdue = voter.count_short()
         else:
+            voter.rest_words[-1] = -1.0 if is_urgent else 0.0
             voter.cast_rest(value, began)
             voter.rest_carrier.reduce(self._untimed, voter.rest_votes, riders)
             value = voter.count_rest()
-            began, overdue = sensor.left_at, sensor.elapsed_s > self._rests_until_s
-        if overdue:  # Steps have grown longer, so the last frame is no longer fresh, and requests have waited enough.
-            self._skips, self._rests = 0, False
-            due = self._situation.due
-            due.frame = due.frame or (_FRESH if self._rhythm.regular else _NONE)
+            began, overdue = sensor.left_at, voter.rest_words[-1] < 0 or sensor.elapsed_s > self._rests_until_s
+        if overdue:
+            self._end_rests()
         if not self._situation.is_chosen:
             self._look()
         sensor.add_quick(began)
@@ -483,6 +518,7 @@ class Boundary:
         situation.applied = self._ledger.applied
         situation.frontier = self._voter.ballot.frontier
         situation.cancelling = situation.unfinished > 1 and self._ledger.holds_cancellation(situation.frontier)
+        situation.firing = self._rhythm.command_steps > 1 and self._ledger.holds_firing(situation.frontier)
         situation.asked = self._voter.asked
         situation.unframed_commands = self._commands.changes != self.presenter.changes_shown
         return situation
@@ -504,7 +540,7 @@ class Boundary:
         due = self._situation.due
         is_due = due.answers or due.frame is not _NONE or self._duties.looking
         if self._commanding and not is_due:
-            is_due = due.last > self._ledger.applied or self._commands.may_use_objects
+            is_due = due.last > self._ledger.applied or self._may_use_objects()
         if is_due and not self.looking.is_due:
             self.looking.is_reopened = True
         self.looking.is_due = is_due
@@ -582,6 +618,15 @@ class Boundary:
         due.last = max(due.last, self._ledger.applied + len(tentative.passed))
         self._commanding |= bool(tentative.passed)
         self._first_s += self._sensor.end(COMMANDS)
+
+    def _choose_failed(self, votes: list[float]) -> None:
+        """An entry that has run ahead and failed runs alone at this same step, now that all ranks hold it."""
+        due, tentative = self._situation.due, self._commands.tentative
+        place = due.last - self._ledger.applied
+        is_next = place == len(tentative.passed) and votes[place : place + 1] == [UNABLE]
+        if is_next and may_meet(self._survey(), self._rhythm):
+            tentative.stopped_at = due.last = due.last + 1
+            self._commanding = True
 
     def _work(self, step: int, time: float | None) -> frozenset[str]:
         """The part of a full boundary that is in `apply`."""
@@ -682,7 +727,7 @@ class Boundary:
             commands.update_objects()
             self._objects.compare(self._comm, self._attempt > 0)
             sensor.end(UPKEEP)
-        if is_due or commands.may_use_objects:
+        if is_due or self._may_use_objects():
             commands.update_objects()
         changes = commands.changes
         has_ridden = commands.has_passed_up_to(last)
@@ -712,7 +757,12 @@ class Boundary:
         return effects
 
     def _has_commands(self) -> bool:
-        return self._commands.busy or self._situation.due.last > self._ledger.applied or self._voter.compare_due
+        is_due = self._situation.due.last > self._ledger.applied or self._voter.compare_due
+        return is_due or bool(self._commands.needs() & needs.BARS_SKIPPING_COMMANDS)
+
+    def _may_use_objects(self) -> bool:
+        """Whether what is expected may read or write the solver's arrays. Nothing says what the next step will be."""
+        return bool(self._commands.needs() & needs.BARS_STALE_OBJECTS)
 
     def _finish_work(self, step: int, time: float) -> None:
         """The part of a full boundary that is in `publish`."""

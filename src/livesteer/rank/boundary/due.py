@@ -35,6 +35,7 @@ class Situation(Struct, gc=False):
     is_chosen: bool = False  # True if `end_step` has chosen this boundary's entries, so that new ones wait a step.
     unfinished: int = 0  # The clock has ended so many batches in a row with entries left over.
     cancelling: bool = False  # True if a waiting entry cancels a schedule.
+    firing: bool = False  # True if one is an alarm's action.
     asked: bool = False  # True if there are questions that every node holds.
     unframed_commands: bool = False  # True if commands have run since the last frame.
     # How many boundaries there have been, and had been at the last frame, answers and batch that took a collective.
@@ -57,7 +58,8 @@ def may_meet(situation: Situation, rhythm: Rhythm) -> bool:
     """Whether the budget lets the next boundary take collectives for entries."""
     steps = situation.steps - situation.commanded_at + 1
     is_backlog = situation.unfinished > 1 and not situation.cancelling  # A single expensive entry holds up no other.
-    return steps >= rhythm.command_steps and not (is_backlog and steps < rhythm.backlog_steps)
+    is_affordable = steps >= rhythm.command_steps or (situation.firing and not situation.unfinished)
+    return is_affordable and not (is_backlog and steps < rhythm.backlog_steps)
 
 
 def decide(situation: Situation, rhythm: Rhythm) -> Due:

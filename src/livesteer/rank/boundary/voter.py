@@ -26,7 +26,7 @@ from livesteer.budget.rhythm import FRESH_S, PERIOD_S
 from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
 from livesteer.frames.board import CALLS, LAST, PLACES, WARY
 from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING, WORK_S
-from livesteer.frames.mailbox import STAGED
+from livesteer.frames.mailbox import STAGED, URGENT
 from livesteer.frames.outbox import PLACE
 from livesteer.frames.writer import OFFERS, FrameWriter
 from livesteer.model.entries import ENTRY_BYTES_MAX
@@ -37,6 +37,7 @@ from livesteer.rank.boundary.ballot import APPLIED_AT, Ballot
 from livesteer.rank.collectives.comm import Communicator, least_of
 from livesteer.rank.collectives.riders import Carrier
 from livesteer.rank.commands.commands import Commands
+from livesteer.rank.commands.urgency import Urgency
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
 from livesteer.rank.objects.likeness import Likeness
@@ -47,7 +48,7 @@ _VALUE = 0  # This word is the solver's own.
 _ENDING, _ENDING_MOST = 1, 2  # These words hold parting.py's votes.
 _FIRST, _LAST = 3, 4  # These hold the step, with the habits that the ranks must share.
 _OFFERS = slice(8, 8 + OFFERS)
-_OVERDUE = 3  # This is the last word of a reduction with no ballot.
+_OVERDUE = 3  # This is the last word of a short reduction. A rest's has the same as its last: the rests are to end.
 
 _TOPICS = struct.Struct("2d")  # The news begins with whether it is of commands, and of declarations.
 _ACCOUNTS = struct.Struct(f"{Accounts.WIDTH}d")
@@ -79,6 +80,8 @@ class Voter(Votes):
             "_start",
             "rest_carrier",
             "rest_votes",
+            "rest_words",
+            "_urgency",
             "_met_at",
             "_noted",
             "_steps_left",
@@ -116,6 +119,7 @@ class Voter(Votes):
         self._objects = objects
         self._gateways = gateways
         self.ballot = Ballot(commands.ledger, comm)
+        self._urgency = Urgency(commands.ledger, commands.timeline)
         self._likeness = Likeness(comm, report)
         self._noted: tuple[float, float] | None = None
         self.persistent = inf
@@ -135,8 +139,9 @@ class Voter(Votes):
         self._words: Any = self.votes.data
         self._news: Any = self._words[news_at:].cast("B")
         self.short_carrier = Carrier(_OVERDUE + 1)
-        self.rest_carrier = Carrier(REST_WORDS)
-        self.rest_votes = self.rest_carrier.words[:REST_WORDS]
+        self.rest_carrier = Carrier(REST_WORDS + 1)
+        self.rest_votes = self.rest_carrier.words[: REST_WORDS + 1]
+        self.rest_words: Any = self.rest_votes.data
         self._short_votes = self.short_carrier.words[: _OVERDUE + 1]
         self._short: Any = self._short_votes.data
         self._cast_have = self._batches = -1  # That copy was made with these values.
@@ -184,6 +189,14 @@ class Voter(Votes):
             self._take_staged()
         return self._ledger.have > self.ballot.frontier
 
+    def holds_urgent(self) -> bool:
+        """At a rest: whether this rank has an entry that must not wait for the next ballot."""
+        if not self._writer or self._writer.mailbox.ints[URGENT] <= self._ledger.applied:
+            return False
+        if self._writer.mailbox.ints[URGENT] > self._have:
+            self.take_in()
+        return self._urgency.is_any(2 * self._accounts.ballot_steps + 2)  # One ballot finds it, and the next runs it.
+
     def note_parameters(self) -> None:
         """Call it before commands run tentatively. Ranks that then differ until the vote must not be said to."""
         if self._called and not self._noted:
@@ -196,10 +209,10 @@ class Voter(Votes):
         """At the last boundary: agree on the newest frame's serial. Collective."""
         self.published = -int(least_of(self._comm, -self.published)[0])
 
-    def cast_short(self, value: float, now: float) -> np.ndarray:
-        """For a reduction with no ballot: the value, and whether a ballot is overdue since steps have grown longer."""
+    def cast_short(self, value: float, now: float, is_urgent: bool) -> np.ndarray:
+        """For a reduction with no ballot: the value, and whether one is overdue, as when steps have grown longer."""
         self._short[_VALUE] = value if value == value else -inf
-        self._short[_OVERDUE] = -(now > self._sensor.cast_at + self._overdue_s)
+        self._short[_OVERDUE] = -1.0 if is_urgent or now > self._sensor.cast_at + self._overdue_s else 0.0
         return self._short_votes
 
     def count_short(self) -> tuple[float, bool]:
@@ -207,6 +220,17 @@ class Voter(Votes):
         if most:
             self._refuse_parting(least, -most)
         return value if value > -inf else nan, overdue < 0
+
+    def rest_alone(self) -> bool:
+        """At a rest that has had no `agree`, while ballots block. True if the rests are to end. Collective."""
+        began = clock.now_s()
+        votes = self.cast_short(0.0, began, self.holds_urgent())
+        self._sensor.add_quick(began)
+        if self._comm.size > 1:
+            with self._sensor.aside(UPKEEP):
+                self._comm.minimum(votes)
+                self._met_at = clock.now_s()
+        return self.count_short()[1]
 
     @property
     def in_step(self) -> bool:
@@ -284,7 +308,7 @@ class Voter(Votes):
         Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`, and would
         have had so many `riders`.
         """
-        is_brief = self._accounts.rhythm.skipped_steps > 0
+        is_brief = alone or self._accounts.rhythm.skipped_steps > 0
         votes = np.full(
             len(self.votes if not short else self._short_votes if is_brief else self.rest_votes) + riders, inf
         )

@@ -119,6 +119,7 @@ class Applier:
         self._watched: dict[Hashable, float] = {}
         self._whereabouts = Whereabouts(comm, None)
         self._has_put_back = False  # True if the failed command had written something, and that has been put back.
+        self._dealt = 0  # What `_digest_pieces` has found for this command, if it has been asked early.
         self._reacted = False  # True if a reaction has run in this group.
         self._memory = bytearray(_ONE_PART.size)
         self._votes = np.frombuffer(self._memory)
@@ -235,6 +236,7 @@ class Applier:
         bindings = self._bindings
         self.rules = bindings.rules = rules
         self._has_put_back = bindings.has_new_table = False
+        self._dealt = 0
         bindings.edited.clear()
         self._by_builtin.clear()
         self._checked.clear()
@@ -251,7 +253,13 @@ class Applier:
     def update_tables(self) -> None:
         """Before cells are put back, since what has run meanwhile may have moved them."""
         if self.rules.sees_earlier_changes and not self._reactions.owed:
+            self._note_pieces()
             self._bindings.update_objects(Stale.TABLES)
+
+    def _note_pieces(self) -> None:
+        """Within a command, before `on_access` may set other tables."""
+        if self._bindings.on_access and self._bindings.stale:
+            self._dealt = self._digest_pieces()
 
     @contextmanager
     def _showing_held_back(self) -> Iterator[None]:
@@ -315,6 +323,8 @@ class Applier:
         """Of those that this rank had when the command began. 0 if they are no longer known."""
         if self._bindings.has_new_table:
             return 0
+        if self._dealt:
+            return self._dealt
         digest = 1
         for _, target in sorted(self.targets.items()):
             for column in target.row_keys() if isinstance(target, Fielded) else ():
@@ -497,6 +507,7 @@ class Applier:
         left: list[Hashable] | None = None  # their fingerprint, as the solver's own command begins
         self._reacted = False
         for place, part in enumerate(parts):
+            self._note_pieces()
             self._update_objects(part, self.rules)
             # An earlier part's handler may have bound a field again, or deleted an object.
             refused = self._admit(part, arrays[place], checking=False) if place else None

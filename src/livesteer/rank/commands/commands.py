@@ -65,6 +65,7 @@ from livesteer.model.series import NEEDS_TIME
 from livesteer.rank.bindings.binding import Bindings, Stale
 from livesteer.rank.collectives.comm import Counting, Timed, anywhere, least_of
 from livesteer.rank.collectives.failures import Failures
+from livesteer.rank.commands import needs
 from livesteer.rank.commands.applier import Applier, Arrays
 from livesteer.rank.commands.out_of_turn import OutOfTurn
 from livesteer.rank.commands.outcomes import Outcomes
@@ -208,40 +209,34 @@ class Commands:
         if self._attempt and comm.rank == 0 and (closings := self._repeats.next_closing()):
             logger.warning("%s", cannot_pass(closings))
 
-    @property
-    def expecting(self) -> bool:
-        """Whether something may run at the next boundary whatever the ballot says. It is the same on all ranks."""
-        actions = self._schedules.waiting or self._out_of_turn.waiting
-        return bool(self._repeats.steps or actions or self._plans.running or self.pauses.pending)
-
-    @property
-    def may_use_objects(self) -> bool:
-        """Whether what is expected may read or write the solver's arrays. Nothing says what the next step will be."""
-        schedules = self._schedules
-        reactions = self._reactions.by_effect
-        reacts = reactions and (schedules.waiting or self._plans.may_cause(reactions))
-        actions = schedules.for_fields or self._out_of_turn.waiting
-        return bool(self._repeats.steps or actions or reacts or self.pauses.pending or self._problem)
-
-    @property
-    def busy(self) -> bool:
-        """Whether the next boundary needs `apply` even if no entry is due. Ranks may differ in this."""
-        return bool(self.expecting or self._outcomes.diverged or self._reactions.effects or self._fates.unwritten)
-
-    @property
-    def is_forced(self) -> bool:
-        """Whether any parameter follows a series."""
-        return bool(self._plans.running)
-
-    @property
-    def is_repeating(self) -> bool:
-        """Whether entries are to run at steps that an earlier attempt or a branch has fixed."""
-        return bool(self._repeats.steps or self._out_of_turn.waiting)
-
-    @property
-    def needs_riders(self) -> bool:
-        """Whether `end_step` has work for its reduction even at a rest. It is the same on all ranks."""
-        return bool(self._plans.running or self._repeats.steps or self._out_of_turn.waiting)
+    def needs(self) -> int:
+        """The flags (needs.py) of all that may have to run at the next boundary, whatever the ballot says."""
+        flags, reactions = 0, self._reactions
+        if self._repeats.steps:
+            flags |= needs.REPEATS
+        if self._out_of_turn.waiting:
+            flags |= needs.OUT_OF_TURN
+        if self._schedules.waiting:
+            flags |= needs.SCHEDULES
+            if self._schedules.for_fields or reactions.by_effect:
+                flags |= needs.FIELD_SCHEDULES
+        if self._plans.running:
+            flags |= needs.SERIES
+            if reactions.by_effect and self._plans.may_cause(reactions.by_effect):
+                flags |= needs.REACTING_SERIES
+        if self.pauses.pending:
+            flags |= needs.PAUSE
+        if self._old_timed or self._inherited or self._problem:
+            flags |= needs.FIRST_CHECKS
+        if self._outcomes.diverged or self.timeline.step > self._repeats.closing_step:
+            flags |= needs.REFUSAL
+        if reactions.effects:
+            flags |= needs.EFFECTS
+        if self._fates.unwritten:
+            flags |= needs.RECEIPTS
+        if self.deletions.unwritten:
+            flags |= needs.DELETIONS
+        return flags
 
     @property
     def is_ending(self) -> bool:
@@ -302,7 +297,7 @@ class Commands:
     def force_early(self) -> list[float]:
         """For `end_step`: move the parameters that follow series, if that needs no collective. Returns two votes."""
         time = self.timeline.time
-        if time is not None and self._may_run_first():
+        if time is not None and not self.needs() & needs.BARS_RUNNING_FIRST:
             self._plans.set_early(time)
         return [time, -time] if self._plans.are_early and time is not None else [-math.inf, -math.inf]
 
@@ -331,7 +326,7 @@ class Commands:
         applied = self.ledger.applied
         if self._attempt > 1:
             self._out_of_turn.find(ready)
-        if not self._may_run_first():
+        if self.needs() & needs.BARS_RUNNING_FIRST:
             return [], ready if may_meet else applied
         first = self._sharing_a_vote(ready)
         if not may_meet and first and self.runs_solver(first[-1]):
@@ -347,7 +342,7 @@ class Commands:
 
     def choose_ahead(self, ready: int, count: int) -> list[Command]:
         """Up to so many of this rank's entries after `ready`. One that is declared to have effects would be in vain."""
-        if self._repeats.steps or not self._may_run_first():
+        if self.needs() & needs.BARS_RUNNING_AHEAD:
             return []
         commands = self._sharing_a_vote(min(self.ledger.have, ready + count), ready - self.ledger.applied)
         return list(takewhile(lambda it: not self.runs_solver(it) and (it.queued or not it.effects), commands))
@@ -358,12 +353,8 @@ class Commands:
         is_all = bool(passed) and self.ledger.applied + len(passed) == last
         return is_all and passed[-1].result is not None and not self.runs_solver(passed[-1].command)
 
-    def has_only_passed(self, last: int) -> bool:
-        """Whether those entries are all that this boundary has to see to."""
-        return self.has_passed_up_to(last) and not (self.busy or self.deletions.unwritten)
-
     def conclude_passed(self, batch_s: float, aftermath_s: float) -> frozenset[str]:
-        """In place of `apply` and `publish`, if it `has_only_passed` entries. See `note_cost` and `add_cost`."""
+        """In place of `apply` and `publish`, once all its entries have passed. See `note_cost` and `add_cost`."""
         self.changes += 1
         self._note_passed()
         self.note_cost(batch_s)
@@ -731,12 +722,6 @@ class Commands:
             return True
         self.verdicts.note_change()
         return self.tentative.count(least_of(self._comm, *self.run_tentatively(commands)), self.ledger.have)[0]
-
-    def _may_run_first(self) -> bool:
-        """False if anything that needs a collective may have to come before the entries. Actions are seen to later."""
-        reacts = self._plans.running and self._plans.may_cause(self._reactions.by_effect)
-        comes_first = reacts or self._out_of_turn.waiting or self._old_timed or self._inherited or self._problem
-        return not (comes_first or self._outcomes.diverged or self.timeline.step > self._repeats.closing_step)
 
     def _sharing_a_vote(self, last: int, passed_over: int = 0) -> list[Command]:
         """The next entries, as far as they are due and may be tried. Only the last may run a handler or a reaction."""

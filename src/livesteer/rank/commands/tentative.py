@@ -7,9 +7,9 @@ All ranks are given the same list, and each votes one word for each command. A r
 stops there. The commands before the first at which any rank stopped stand. The ranks take back the rest, and the one at
 which they stopped then runs alone (applier.py), where its failure is explained. So nothing here decides a failure.
 
-A rank may add to its list some entries that others may lack. They run *ahead*. Stopping at one of those is no failure,
-and it simply waits for the next step. The solver's proposal sees such a write, and may mend other fields because of it,
-as by stopping the water in a cell that is now dry. What it changes in the written cells is taken back with the write.
+A rank may add to its list some entries that others may lack. They run *ahead*. One of those waits for the next step if
+a rank lacks it, or it has changed the solver's proposal. The proposal may mend other fields because of such a write, as
+by stopping the water in a cell that is now dry. What it changes in the written cells is taken back with the write.
 """
 
 from __future__ import annotations
@@ -31,7 +31,11 @@ from livesteer.rank.commands.verdicts import Result
 COMMANDS_MAX = 256  # in one list
 _BYTES_MAX = 32 << 20  # A rank that keeps so much of what it has overwritten stops.
 # A vote is one of these, or else the place in FATES of how the command has ended here.
-STOPPED, _CHECKED = -2.0, -1.0
+UNABLE, STOPPED, _CHECKED = (
+    -3.0,
+    -2.0,
+    -1.0,
+)  # A rank has stopped at one that it was unable to do, or for other reasons.
 _VOTES = {fate: float(place) for place, fate in enumerate(FATES)}
 
 
@@ -92,6 +96,8 @@ class Tentative:
                     votes[place] = _VOTES[tried.result.fate]
                 elif tried.is_checked and not is_harmless:
                     votes[place] = _CHECKED
+                elif tried.result is None and not tried.is_checked:
+                    votes[place] = UNABLE
                 kept_bytes += tried.originals.nbytes if tried.originals else 0
                 self._may_run = has_run and kept_bytes < _BYTES_MAX
         finally:
@@ -107,7 +113,7 @@ class Tentative:
             return True, True
         commands, self._commands = self._commands[: frontier + 1 - self._first], []
         for command, vote, (tried, cost_s) in zip(commands, votes, self._done, strict=False):
-            if vote == STOPPED or vote >= _VOTES["deleted"]:
+            if vote <= STOPPED or vote >= _VOTES["deleted"]:
                 break
             self._applier.note_declared(command)
             if vote == _CHECKED:

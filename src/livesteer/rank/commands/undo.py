@@ -55,6 +55,20 @@ class _Field(NamedTuple):
     table: int  # the identity of the owner's table at the time
 
 
+class _Table(NamedTuple):
+    """An object's table, as it was when a field was written."""
+
+    table: Any
+    columns: list[np.ndarray]
+    tables_set: int
+
+    def is_in_force(self, owner: Fielded) -> bool:
+        """`on_access` may have set the same one again. A handler that has done so may have built on the write."""
+        if owner.table is self.table:
+            return True
+        return owner.tables_set == self.tables_set and all(map(np.array_equal, self.columns, owner.columns()))
+
+
 class _Write(NamedTuple):
     field: _Field
     rows: np.ndarray
@@ -66,7 +80,7 @@ class Originals:
 
     def __init__(self) -> None:
         self._writes: list[_Write] = []
-        self._tables: dict[_Field, tuple[Any, list[np.ndarray]]] = {}  # Each one's table then, and its columns.
+        self._tables: dict[_Field, _Table] = {}
         self.side_effects: list[Callable[[], None]] = []  # They take back what the proposal has made of the writes.
         self._kept: dict[_Field, int] = {}  # So many bytes are kept of each.
         self._whole: set[_Field] = set()  # All their rows have been kept, so later writes need not be.
@@ -94,7 +108,7 @@ class Originals:
     ) -> None:
         """Only the `blocks` of these rows, if there are any. With no rows, it is the whole field."""
         if (field := _Field(owner, name, id(owner.table))) not in self._whole:
-            self._tables[field] = owner.table, owner.columns()
+            self._tables[field] = _Table(owner.table, owner.columns(), owner.tables_set)
             if rows is None:
                 rows = _row_numbers(values, None)
                 self._whole.add(field)
@@ -181,11 +195,8 @@ class Originals:
 
     def _stands(self, field: _Field) -> bool:
         """Whether its rows still mean what they did. A deleted object's memory may have been freed."""
-        owner, (table, columns) = field.owner, self._tables[field]
-        is_same = owner.table is table or (  # `on_access` may have set the same one again.
-            owner.rules.sees_earlier_changes and all(map(np.array_equal, columns, owner.columns()))
-        )
-        if owner.is_deleted or not is_same:
+        owner = field.owner
+        if owner.is_deleted or not self._tables[field].is_in_force(owner):
             return False
         try:
             owner.check_writable(field.name)

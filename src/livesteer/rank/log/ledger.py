@@ -6,7 +6,17 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import islice
 
-from livesteer.model.entries import BACKLOG_MAX, CANCEL, Blob, Command, Entry, chain, short_hash
+from livesteer.model.entries import (
+    BACKLOG_MAX,
+    CANCEL,
+    Blob,
+    Command,
+    Entry,
+    chain,
+    is_firing,
+    may_be_urgent,
+    short_hash,
+)
 from livesteer.wire import codec
 
 HELD_BYTES_MAX = 32 << 20
@@ -46,8 +56,14 @@ class Ledger:
 
     def holds_cancellation(self, last: int) -> bool:
         """Whether an entry up to `last` that has yet to apply cancels a schedule."""
-        bodies = [it.body for it in islice(self.pending, max(last - self.applied, 0)) if CANCEL.encode() in it.body]
-        return any([not it.key and it.name == CANCEL for it in map(decode_command, bodies)])
+        return any([not it.key and it.name == CANCEL for it in self._urgent_until(last)])
+
+    def holds_firing(self, last: int) -> bool:
+        return any(map(is_firing, self._urgent_until(last)))
+
+    def _urgent_until(self, last: int) -> list[Command]:
+        entries = islice(self.pending, max(last - self.applied, 0))
+        return [decode_command(it.body) for it in entries if may_be_urgent(it.body)]
 
     def take(self, entries: Iterable[Entry]) -> bool:
         """Hold the entries that continue the chain. False if one doesn't, or its large arrays aren't here."""

@@ -87,6 +87,7 @@ class Fielded(Steerable):
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self._copied: set[str] = set()  # The fields whose functions fill one buffer.
         self._has_rows = False
+        self.tables_set = 0  # How often its table has been set, other than by `on_access`.
         self.has_remote = False  # True once any field has been a `Remote`.
         # The shapes of arrays that have fitted this table: by kind of value, and the same sets by field.
         kinds = {name: (it.association, it.components, it.ghosts) for name, it in self.stored.items()}
@@ -340,7 +341,9 @@ class Fielded(Steerable):
 
     def _set_table(self, table: Layout | Rows | Topology) -> None:
         self.table = table
-        self._bindings.has_new_table = True
+        if not self._bindings.is_updating:
+            self._bindings.has_new_table = True
+            self.tables_set += 1
         self._bindings.refreshed.add((self.spec.name, ""))
         self.bounds.clear()
         self.unchanged.clear()

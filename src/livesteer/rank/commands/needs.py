@@ -1,0 +1,50 @@
+"""What a boundary must see to, as one set of flags, and which of them each shortcut can handle.
+
+`Commands.needs` and `Boundary._needs` are the only places that raise them. A shortcut is taken only if every flag that
+is raised is on its list. So a new duty takes the full way until somebody adds its flag to a list.
+
+The flags are plain integers, since a set of them is tested at most steps, and an `IntFlag` takes 20 times as long.
+"""
+
+from __future__ import annotations
+
+# These are alike on all ranks.
+REPEATS = 1 << 0  # Entries are to run at steps that an earlier attempt has fixed.
+OUT_OF_TURN = 1 << 1  # A branch's additions or firings wait for steps of their own.
+SCHEDULES = 1 << 2  # Some are waiting.
+FIELD_SCHEDULES = 1 << 3  # One of those may use the objects, itself or through a reaction.
+SERIES = 1 << 4  # Some parameter follows one.
+REACTING_SERIES = 1 << 5  # One of those has a reaction.
+PAUSE = 1 << 6  # The run is to pause, or is a branch on the way to its end.
+FIRST_CHECKS = 1 << 7  # The attempt has yet to be compared with the log's past, which takes collectives.
+REFUSAL = 1 << 8  # The attempt can't go on, and the next `apply` raises.
+COMPARISON = 1 << 9  # Some rank has declarations that the ranks have not compared.
+MONITORS = 1 << 10  # Tracks, records or alarms are in force.
+# Ranks may differ in these, so no choice of a collective depends on them.
+EFFECTS = 1 << 11  # The solver has yet to be given some.
+RECEIPTS = 1 << 12  # The agent has yet to be given some.
+DELETIONS = 1 << 13  # The run's folder has yet to hear of some.
+DECLARATIONS = 1 << 14  # This rank has some that it has not listed for its agent.
+UNFINISHED = 1 << 15  # The last boundary has had a checkpoint, or has not been published.
+_OWN = EFFECTS | RECEIPTS | DELETIONS | DECLARATIONS | UNFINISHED
+
+
+def _all_but(handled: int) -> int:
+    """The flags that bar a shortcut which can handle these."""
+    return ~handled
+
+
+# A rest's reduction carries only the solver's proposal.
+BARS_A_BARE_REST = _all_but(_OWN | SCHEDULES | FIELD_SCHEDULES | PAUSE | FIRST_CHECKS | REFUSAL)
+# A rest's reduction has no votes for entries.
+BARS_RESTING_ENTRIES = BARS_A_BARE_REST & _all_but(SERIES | REACTING_SERIES)
+# Series and entries run before the reduction of `end_step`. Actions that are due take them back.
+BARS_RUNNING_FIRST = _all_but(_OWN | REPEATS | SCHEDULES | FIELD_SCHEDULES | SERIES | PAUSE)
+# So do entries that other ranks may lack.
+BARS_RUNNING_AHEAD = BARS_RUNNING_FIRST | REPEATS
+# With no entry due, the solver needn't bring its objects up to date.
+BARS_STALE_OBJECTS = _all_but(_OWN | SCHEDULES | SERIES | REFUSAL)
+# With no entry due, the next boundary needn't call `Commands.apply`.
+BARS_SKIPPING_COMMANDS = _all_but(DELETIONS)
+# `end_plainly` does the work of `apply` and `publish`.
+BARS_ENDING_PLAINLY = _all_but(0)
