@@ -131,7 +131,8 @@ class Collector:
         goal, moved_at = (self._attempt, end), self._clock()
         while (before := self.settled) < goal:
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._next_move(), _PATIENCE_S)
+                async with asyncio.timeout(_PATIENCE_S):
+                    await self._next_move()
             if self.settled != before or self._whole:
                 moved_at = self._clock()
             elif not self._run_state.is_whole:
