@@ -1,31 +1,32 @@
-"""A handler raises on rank 1 before the collective in which rank 0 waits for it. With "slow", there is none."""
+"""A handler or a reaction raises on rank 1, while rank 0 stays in it until the file of the first argument exists."""
 
-import subprocess
+import itertools
+import os
 import sys
 import time
+from contextlib import suppress
 
 from mpi4py import MPI
 
 import livesteer
-from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.collectives import failures
-from livesteer.rank.collectives.comm import adapt
-from livesteer.rank.log.opening import AttemptStart, LogSource
-from livesteer.wire import codec
 
 failures._PATIENCE_S = 0.5
-world, body = MPI.COMM_WORLD, codec.encode(Command("knobs#0", "dredge", {}))
-script = Script("run", [Entry(1, body, chain(genesis("run"), body))], [0])
-steering = livesteer.Steering(adapt(world), AttemptStart(script), LogSource(None, None), "node")
+steering = livesteer.attach(world := MPI.COMM_WORLD)
 
 
-@steering.parameters("knobs").command
-def dredge(target):
+def dredge():
     if world.rank == 1:
-        if "survived" in sys.argv:  # A child keeps the rank's socket to the launcher open until the rank is reaped.
-            subprocess.Popen("while kill -0 $PPID; do echo; sleep 0.05; done", shell=True, close_fds=False)
         raise ValueError("there is no dredger")
-    time.sleep(30) if "slow" in sys.argv else world.Barrier()
+    while not os.path.exists(sys.argv[1]):
+        time.sleep(0.01)
 
 
-steering.apply(0)
+knobs = steering.parameters("knobs")
+knobs.command(lambda target: dredge(), name="dredge")
+knobs.command(lambda target: None, name="refine", effects=("regrid",))
+steering.react("regrid", dredge)
+for step in itertools.count(1):
+    time.sleep(0.02)
+    with suppress(ValueError, livesteer.UsageError):
+        steering.end_step(step, step, float)

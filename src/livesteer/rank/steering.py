@@ -71,6 +71,7 @@ class Steering:
         timed = Timed(comm)
         self._sensor = timed.sensor
         self._commands = Commands(timed, opening, source, self._writer, self._publisher.bindings)
+        self._commands.failures.report = partial(self._publisher.report, "deserted")
         self._ledger = self._commands.ledger
         progress = self._commands.resumed
         shelf = None

@@ -93,16 +93,3 @@ def test_a_resume_with_no_steering_leaves_out_a_waiting_action_that_is_skipped(m
 def test_a_checkpoint_with_a_kind_of_entry_from_a_later_release_is_refused():
     with pytest.raises(UsageError, match="of the kind 'weather', from a later release"):
         livesteer.attach(resume=codec.encode(Progress("", 2, 0, b"", kinds=["weather"])))
-
-
-@pytest.mark.parametrize("rank", ["alone", "survived"])
-def test_ranks_that_a_failed_handler_has_left_in_its_collective_are_ended(rank):
-    command = ["mpiexec", "-n", "2", *simulation("deserted", rank)]
-    ended = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    assert ended.returncode and "rank 1 ends the job" in ended.stderr and "no dredger" in ended.stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 719: a slow rank looks like one in a collective")
-def test_ranks_that_are_only_slow_in_a_handler_that_has_failed_are_not_ended():
-    ended = subprocess.run(["mpiexec", "-n", "2", *simulation("deserted"), "slow"], capture_output=True, timeout=60)
-    assert not ended.returncode

@@ -29,8 +29,3 @@ def test_so_may_one_in_c(tmp_path, monkeypatch):
 def test_the_array_of_a_vote_that_is_under_way_outlasts_the_interpreter():
     done = under_mpi(PROGRAMS / "unfinished_reduction.py", 1)
     assert (done.returncode, done.stdout) == (0, "finished "), done.stderr
-
-
-def test_a_rank_whose_reaction_leaves_the_others_waiting_ends_the_job():
-    done = under_mpi(SOLVERS / "left_in_a_collective.py", 2)
-    assert done.returncode and "MemoryError: no room" in done.stderr

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-import logging
 import os
 import signal
+from collections.abc import Callable
 from threading import Timer
 
 from livesteer.model.errors import UsageError
@@ -12,13 +12,13 @@ from livesteer.rank.collectives.comm import Communicator, from_first
 
 _ERROR_CHARS_MAX = 1000
 _PATIENCE_S = 60.0
-logger = logging.getLogger(__name__)
 
 
 class Failures:
     def __init__(self, comm: Communicator) -> None:
         self.held: BaseException | None = None
         self.spoiled = ""  # Why this rank's state may lack a write that the log has.
+        self.report: Callable[[str], object] = str  # It puts a problem in the status, or with no text removes it.
         self._comm = comm
         self._watchdog: Timer | None = None
 
@@ -37,7 +37,7 @@ class Failures:
     def watch(self, error: str) -> None:
         """The others may be in a solver's collective that this rank has left, and then never come to meet it."""
         if self._comm.size > 1 and not self._watchdog:
-            self._watchdog = Timer(_PATIENCE_S, self._give_up, [error])
+            self._watchdog = Timer(_PATIENCE_S, self._say_waiting, [error])
             self._watchdog.daemon = True
             self._watchdog.start()
 
@@ -50,22 +50,22 @@ class Failures:
     def relax(self) -> None:
         if self._watchdog:
             self._watchdog.cancel()
+            self._watchdog.join()
             self._watchdog = None
+            self.report("")
 
     def raise_held(self) -> None:
         if (failure := self.held) is not None:
             self.held = None
             raise failure
 
-    def _give_up(self, error: str) -> None:
-        logger.critical(
-            "rank %d ends the job. Command code raised here (%s), and %.0f s later the other ranks have not left it, "
-            "so they must be waiting in a collective. Resume from a checkpoint, with skip for that command",
-            self._comm.rank,
-            error,
-            _PATIENCE_S,
+    def _say_waiting(self, error: str) -> None:
+        """Slow ranks look just like stuck ones from here, so whether to end the job is left to its owner."""
+        self.report(
+            f"a command's code raised on rank {self._comm.rank} ({error}), and other ranks had not left it "
+            f"{_PATIENCE_S:.0f} s later. If they are waiting in a collective call, end the job, and resume from a "
+            "checkpoint with skip for that command"
         )
-        end_job()
 
 
 def end_job() -> None:
