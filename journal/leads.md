@@ -52,10 +52,7 @@ Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-set
 
 ## Seen once, or only read
 
-- A BMI `follow` that was reported `failed` kept running, and later applied.
-- A BMI model whose `get_value` fills masked cells with -9999 gets that mark written back by any write.
 - `# h cfs` above a comma-separated file is passed over, so its units are ignored. A Dataset with `crs="unknown"` is refused.
-- In C, a `float32` parameter took 1e-50 as 0 despite a positive `low`.
 - On uneven ranks, a lone 4 by 4 track on a still unstructured mesh was stopped as too dear.
 - After `history()` had shown a schedule's action, a track lacked it in 3 of 25 reads. There was no control.
 - A snapshot that keeps inode numbers would not count as a copy, and a copy of a copy may be compared with the wrong original.

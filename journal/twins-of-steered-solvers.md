@@ -1,7 +1,7 @@
 # Comparing each kind of solver with its plain twin
 
 Release 0.3.0 changed the results of solvers that nobody had sent a command: [C and Fortran](bugs/bug-1900-proposal-overwrites-dt.md), [AMReX](bugs/bug-1901-amr-ends-at-first-output-time.md), [BMI](bugs/bug-1911-bmi-output-grows.md) and [PyTorch](bugs/bug-1916-tensor-unresizable.md).
-The tests had compared steered runs with unsteered ones, and both go through the adaptor. Their solvers also had fixed arrays, one end time and a time step that didn't depend on the last.
+Comparing a steered run with an unsteered one misses such faults, since both go through the adaptor.
 
 `tests/system/test_unchanged_results.py` gives each kind a twin that makes no call of Livesteer's. Each writes exact numbers at every step. Five runs must equal the twin's: unsteered, checked, steered and idle, queried, and queried and checked.
 On 0.3.0 it failed for five of the six kinds. Only JAX passed.

@@ -8,6 +8,6 @@ A model noticed it, and another repeated it. With 15 of every 16 cells wet, the 
 
 **Fix.** A NaN has no weight, as in the view `mean`.
 
-**Test.** `test_a_coarse_cell_has_the_mean_of_the_finer_ones_that_have_values`. The finder's script failed before, and passes.
+**Test.** `test_a_coarse_cell_has_the_mean_of_the_finer_ones_that_have_values` failed before.
 
 **Cost.** One more pass over the cells that are averaged. It was not timed.

@@ -10,6 +10,6 @@ A model saw it once, and another repeated it. It took 1e-50 as 0 despite a posit
 
 **Options.** Moving every limit inwards would refuse 0.1 under `high = 0.1`. Rounding the value inwards would make a steered solver differ from an unsteered one whose default is at a limit.
 
-**Test.** The tests of float32 and of bools in `tests/embed/test_declarations.py`. The case of 1e-50 failed before, as did the finders' scripts.
+**Test.** The tests of float32 and of bools in `tests/embed/test_declarations.py` failed before.
 
 **Cost.** A `float32` with `high` at 2π no longer takes 2π itself, unless that is its default.
