@@ -161,11 +161,13 @@ static int end_loan(Lender *it, PyObject *array) {
 static PyObject *give_back(Lender *it, PyObject *array) {
     if (lock(it)) return NULL;
     int ended = end_loan(it, array);
-    if (!ended) {
-        PyObject *base = attribute(array, NAME("base"));
-        ended = base ? end_loan(it, base) : -1;
-        Py_XDECREF(base);
+    Py_INCREF(array);
+    while (!ended && array) { /* NumPy doesn't shorten the chain of a subclass's views */
+        Py_SETREF(array, attribute(array, NAME("base")));
+        ended = array ? end_loan(it, array) : -1;
+        if (array && !PyObject_TypeCheck(array, (PyTypeObject *)it->ndarray)) break;
     }
+    Py_XDECREF(array);
     return unlock(it, ended < 0 ? NULL : Py_NewRef(Py_None));
 }
 

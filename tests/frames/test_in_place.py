@@ -16,6 +16,17 @@ from tests.frames.scene import KEY, Scene, field
 from tests.support.frames.frames import full
 
 
+class WithUnits(np.ndarray):
+    """NumPy leaves a longer chain of bases behind a subclass's views."""
+
+
+def test_a_lent_array_is_given_back_through_a_view_of_a_subclass(tmp_path):
+    scene = Scene(tmp_path)
+    lent = scene.filled(0.0)
+    scene.publisher.release(lent[:, 1:].view(WithUnits)[:2])
+    assert id(lent) not in scene.writer.pool.lent
+
+
 def shared_scene(folder, **options):
     scene = Scene(folder, **options)
     level = scene.publisher.share(np.zeros(scene.shape))
@@ -36,10 +47,11 @@ def update(scene, level, **options):
     [
         lambda scene, level: scene.publisher.writing(()),
         lambda scene, level: scene.publisher.writing((level.T[0],)),
+        lambda scene, level: scene.publisher.writing((level[:, 1:].view(WithUnits)[:2],)),
         lambda scene, level: scene.water.edit("level", [2]),
         lambda scene, level: scene.water.handlers[scene.water.command(lambda target: None).__name__].apply(scene.water),
     ],
-    ids=["all", "view", "built-in command", "own command"],
+    ids=["all", "view", "view of a subclass", "built-in command", "own command"],
 )
 def test_a_frame_reads_the_solvers_own_array_until_it_is_about_to_be_written(tmp_path, write):
     scene, level = shared_scene(tmp_path, ghosts=1, cells=160)

@@ -19,11 +19,12 @@ import errno
 import math
 import os
 from collections import defaultdict
+from collections.abc import Mapping
 from contextlib import suppress
 from mmap import PAGESIZE
 from pathlib import Path
 from time import monotonic, thread_time
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 from weakref import WeakSet, WeakValueDictionary, finalize
 
 import numpy as np
@@ -57,6 +58,7 @@ _RECORDED_BYTES_MIN = 1 << 19  # a smaller array is copied whole as quickly
 _RECORDS_MAX = 32
 _PINNED_RECORDS_MAX = 2 * _RECORDS_MAX  # of one size, beside PINNED_MAX, since a single frame may need that many
 _UNMAPPED = memoryview(b"")
+_Found = TypeVar("_Found")
 
 
 class Buffer(Slot):
@@ -127,16 +129,14 @@ class Pool(Lender):
 
     def find(self, array: np.ndarray) -> Buffer | None:
         """The buffer behind a lent array, or behind a view of one."""
-        while not (buffer := self.lent.get(id(array))) and isinstance(array.base, np.ndarray):
-            array = array.base  # NumPy doesn't shorten the chain of a subclass's views.
-        return buffer
+        return _find_behind(self.lent, array)
 
     def is_in_place(self, array: Any) -> bool:
         """Whether the solver has asked for this array, or a listed one, as one that it may write to at any step."""
         if not isinstance(array, np.ndarray):
             return self.any_in_place and any([it is not None and self.is_in_place(it) for it in array])
         buffer = self.find(array)
-        return buffer.in_place if buffer else id(array) in self.stand_ins or id(array.base) in self.stand_ins
+        return buffer.in_place if buffer else _find_behind(self.stand_ins, array) is not None
 
     def save_rows(self, buffer: Buffer, array: np.ndarray, rows: np.ndarray) -> bool:
         """Let the solver write to these rows of a lent array, by keeping them for the frames that name it.
@@ -387,3 +387,10 @@ def _in_child() -> None:
 
 _POOLS: WeakSet[Pool] = WeakSet()
 os.register_at_fork(after_in_child=_in_child)
+
+
+def _find_behind(by_id: Mapping[int, _Found], array: np.ndarray) -> _Found | None:
+    """What is listed for an array, or for any of its bases. NumPy doesn't shorten the chain of a subclass's views."""
+    while (found := by_id.get(id(array))) is None and isinstance(array.base, np.ndarray):
+        array = array.base
+    return found

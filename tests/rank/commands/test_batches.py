@@ -102,7 +102,7 @@ def test_a_failed_command_is_not_blamed_for_what_the_proposal_edits(format, chan
 
 
 def test_a_checkpoint_holds_the_calls_that_the_solver_has_yet_to_take():
-    def refine(target, region: Region, weights: np.ndarray, levels: int = 1):
+    def refine(target, region: Region, weights: np.ndarray, at: livesteer.Point, levels: int = 1):
         pass
 
     def declare(steering):
@@ -115,7 +115,7 @@ def test_a_checkpoint_holds_the_calls_that_the_solver_has_yet_to_take():
             steering.end_step(step, float(step), float)
         return [list(it) for it in queues], steering.checkpoint(together=True)
 
-    args = {"region": [0, 0, 1, 2], "weights": np.arange(3.0), "levels": 2}
+    args = {"region": [0, 0, 1, 2], "weights": np.arange(3.0), "at": [1.0, 2.0], "levels": 2}
     calls = [("refine", args, ()), ("stop", {}, ("stop",))]
     sent = [Command("water#0", *it[:2], effects=it[2], checked=True, queued=True, format=FORMAT) for it in calls]
     ((([call], [_]), saved),) = replay(solver, *sent)
@@ -123,4 +123,5 @@ def test_a_checkpoint_holds_the_calls_that_the_solver_has_yet_to_take():
     for state in saved, undeclared:
         (again,), stops = declare(livesteer.attach(resume=state, unsteered=True))
         assert not stops and again["levels"] == 2 and again["weights"].tolist() == [0, 1, 2]
+        assert (type(again["at"]), again["at"]) == (type(call["at"]), call["at"])
         assert type(again["region"]) is type(call["region"]) and again["region"].bounds == call["region"].bounds

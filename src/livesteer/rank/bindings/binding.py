@@ -36,6 +36,9 @@ class Stale(IntEnum):
     TABLES = 2
 
 
+_TABLES = Stale.TABLES  # Every step uses this, and an enum's attribute is slow to read.
+
+
 class Unusable(Exception):
     """Says what is wrong with a binding, in words that follow the field's name."""
 
@@ -206,7 +209,7 @@ class Bindings:
 
     def note_solvers_turn(self) -> None:
         """The solver's own loop has had control, or is about to."""
-        self.forget(Stale.TABLES)
+        self.forget(_TABLES)
         if self.unheard:
             self.unheard.clear()
 
