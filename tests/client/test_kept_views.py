@@ -2,6 +2,9 @@
 
 from __future__ import annotations
 
+import itertools
+import json
+
 import numpy as np
 import pytest
 
@@ -9,10 +12,12 @@ from livesteer import BadRequest
 from livesteer.client.kept import Kept
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import make_pieces
+from livesteer.model.programs import Program
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import load_view
 from livesteer.views import batch, builtin_views
 from livesteer.wire import api
+from tests.simulator.seams import watch
 
 
 def kept(values, extent, spec=None, **more):
@@ -112,3 +117,23 @@ def test_an_upright_plane_is_a_mesh_of_its_own_two_axes():
 def test_a_mistake_is_named(view, args, message):
     with pytest.raises(BadRequest, match=message):
         kept(np.ones((2, 2)), (0, 0, 2, 2)).query(view, **args)
+
+
+def test_an_expression_is_worked_out_a_block_at_a_time_to_the_same_values():
+    values, sizes = np.random.default_rng(0).random((300, 401)), []
+    with watch(Program, "evaluate", before=lambda _, arrays, xp: sizes.append(arrays[0].size)):
+        found = kept(values, (0, 0, 4, 3)).window("2 * min(max(value - 0.25, 0), 0.5) + when")
+    assert np.array_equal(found.value, 2 * np.minimum(np.maximum(values - 0.25, 0), 0.5) + 1)
+    assert sum(sizes) == values.size and max(sizes) < values.size / 10
+
+
+def test_totals_can_be_stopped_between_features():
+    def check():
+        if next(checks) == 3:
+            raise TimeoutError
+
+    random, checks = np.random.default_rng(0), itertools.count()
+    features = [{"type": "Feature", "properties": {}, "geometry": polygon(random, 0, 3)} for _ in range(9)]
+    with pytest.raises(TimeoutError):
+        regions = json.dumps({"type": "FeatureCollection", "features": features})
+        kept(np.ones((3, 4)), (0, 0, 4, 3)).answer("totals", {"regions": regions}, check)

@@ -26,6 +26,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api, blobs, codec, secure
 
 _FORM = 'give each addition as (step, (object, command, arguments)), such as (150, ("breach", "set", {"inflow": 0}))'
+_MESSAGE_BYTES_MAX = (8 << 20) - 1024  # as a gateway takes, less the message's own fields
 _SKIP_MAX = 1 << 16
 _COPYING_S = 600.0  # A gateway may take so long to write a backup.
 
@@ -53,7 +54,10 @@ async def additions(run: Any, add: Any, timeout: float | None) -> tuple[list[Com
     if not items:
         return [], {}
     await run.objects(timeout)
-    parted = [_parted(*_read(run, it)) for it in items]
+    inline_bytes_max = min(arguments.INLINE_BYTES_MAX, _MESSAGE_BYTES_MAX // 2 // len(items))
+    parted = [_parted(*_read(run, it), inline_bytes_max) for it in items]
+    if (size := sum([len(codec.encode(it)) for it, _ in parted])) > _MESSAGE_BYTES_MAX:
+        raise BadRequest(f"without their arrays, the additions take {size} bytes; the limit is {_MESSAGE_BYTES_MAX}")
     answer = await run.session.request(api.CheckAdditions(0, [it for it, _ in parted]), seconds(timeout, run.timeout))
     made, arrays = list[Command](), dict[str, bytes]()
     for command, (asked, large) in zip(answer.commands, parted, strict=True):
@@ -65,9 +69,9 @@ async def additions(run: Any, add: Any, timeout: float | None) -> tuple[list[Com
     return made, arrays
 
 
-def _parted(step: int, call: api.Call) -> tuple[api.Addition, dict[Blob, bytes]]:
+def _parted(step: int, call: api.Call, inline_bytes_max: int) -> tuple[api.Addition, dict[Blob, bytes]]:
     """Large arrays are never sent, as the parent would store them. A long series is checked there by its two ends."""
-    args, names = dict(call.args), arguments.bulky(call.args)
+    args, names = dict(call.args), arguments.bulky(call.args, inline_bytes_max)
     is_series = bool(names) and not call.object and call.command == FOLLOW
     large = {}
     for name in COLUMNS if is_series else names:

@@ -36,6 +36,7 @@ VALUE = "value"
 POINTS_MAX = 1_000_000  # of one probe
 _NAMES = ("probe", "line", "window", "max", "min", "sum", "mean", "area", "totals")
 _FOR_LINKS = ("packed", "dtype", "tolerance", "axis", "offset")  # These parameters mean nothing for a map in memory.
+_BLOCK_SAMPLES = 1 << 13  # An expression keeps an array of so many for each of its numbers and operations.
 
 
 @cache
@@ -86,12 +87,14 @@ class Kept(Reply):
         """One of those views, by its name."""
         return self.answer(view, arguments.named(self._mesh, view, params_of(view), args, named, None))
 
-    def answer(self, view: str, given: dict[str, Any]) -> Reply:
-        """As `query`, for arguments in wire form, which never name a file."""
+    def answer(self, view: str, given: dict[str, Any], check: Callable[[], object] = bool) -> Reply:
+        """As `query`, for arguments in wire form, which never name a file. `check` may raise to stop long work."""
         if "field" in params_of(view) and given.get("field") is None and given.get("how") != "area":
             given = given | {"field": VALUE}
         with np.errstate(all="ignore"):
-            if view in ("probe", "line", "window", "totals"):
+            if view == "totals":
+                result = self._totals(given, check)
+            elif view in ("probe", "line", "window"):
                 result = getattr(self, f"_{view}")(given)
             else:
                 result = self._reduce(view, given)
@@ -138,7 +141,12 @@ class Kept(Reply):
         if not formula.program:
             return np.array(self._arrays[str(formula.source)][at])
         program = Program.unpack(formula.program)
-        return np.asarray(program.evaluate([self._arrays[name][at] for name in program.inputs], np))
+        inputs = [np.ravel(self._arrays[name][at]) for name in program.inputs]
+        values = np.empty(len(inputs[0]))
+        for start in range(0, len(values), _BLOCK_SAMPLES):
+            block = slice(start, start + _BLOCK_SAMPLES)
+            values[block] = program.evaluate([it[block] for it in inputs], np)
+        return values.reshape(np.shape(self._arrays[VALUE][at]))
 
     def _samples(self, field: str, x: np.ndarray, y: np.ndarray, outside: Any = False) -> dict[str, Any]:
         """At these positions, which broadcast."""
@@ -175,9 +183,13 @@ class Kept(Reply):
         x, y = window.positions(x0, x1, columns), window.positions(y0, y1, rows)[:, None]
         return self._samples(args["field"], x, y, ~region.contains(x, y)) | {"extent": [x0, y0, x1, y1]}
 
-    def _totals(self, args: dict[str, Any]) -> dict[str, Any]:
+    def _totals(self, args: dict[str, Any], check: Callable[[], object]) -> dict[str, Any]:
+        def reduce(name: str, own: dict[str, Any]) -> dict[str, Any]:
+            check()
+            return self._reduce(name, own)
+
         args = params.check(self._mesh, views()["totals"].params, args)
-        names, results = totals.for_each_feature(self._mesh, args, self._reduce)
+        names, results = totals.for_each_feature(self._mesh, args, reduce)
         return totals.table(self._mesh, names, results)
 
     def _reduce(self, name: str, args: dict[str, Any]) -> dict[str, Any]:

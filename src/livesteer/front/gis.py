@@ -8,10 +8,13 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections.abc import AsyncIterator
+import threading
+from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
+from functools import partial
+from time import monotonic
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -33,6 +36,7 @@ from livesteer.views.window import Window
 from livesteer.wire import api
 
 PAUSE_S = 2.0  # with no tile asked for, which ends a screen
+TRACERS = 4  # So many users' contours or views of kept maps are worked out at once.
 SCREENS_MAX = 16  # of up to 12 MB each
 _TILE_BYTES = 2 << 20  # of memory, while it is drawn
 _FOR_TILES = http.ReadOptions(timeout=30.0)
@@ -60,7 +64,7 @@ class GisRoutes:
         self._gateway = gateway
         self._screens: dict[tuple[layers.Layer, int], _Screen] = {}  # by zoom
         self._thread = ThreadPoolExecutor(1, "gis")
-        self._tracer = ThreadPoolExecutor(1, "contours")  # These can take seconds, which no tile should wait.
+        self._tracers = ThreadPoolExecutor(TRACERS, "contours")  # These can take seconds, which no tile should wait.
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # by user
 
     def add_to(self, app: web.Application) -> None:
@@ -83,8 +87,7 @@ class GisRoutes:
         async with self._turn(connection.caller.user, options.timeout):
             reply = await self._picture(request, spec, args, options)
             with http.reserved(connection, getattr(reply.value, "nbytes", 0), exists=True):
-                tracing = self._tracer.submit(lambda: msgspec.json.encode(reply.contours(levels, lines=lines)))
-                body = await asyncio.wrap_future(tracing)
+                body = await self._trace(lambda _: msgspec.json.encode(reply.contours(levels, lines=lines)), options)
         with http.reserved(connection, len(body), exists=True):
             return web.Response(body=body, content_type="application/geo+json")
 
@@ -108,9 +111,27 @@ class GisRoutes:
             )
             reply = whole(kept, options.allow_partial)
             with http.reserved(connection, 2 * kept.value.nbytes, exists=True):
-                reply = await asyncio.wrap_future(self._tracer.submit(kept.answer, view, args)) if view else kept
+                reply = await self._trace(partial(kept.answer, view, args), options) if view else kept
         facts = reply.attempt, reply.step, reply.time, reply.index, reply.result, reply.missing, reply.ended
         return await http.with_arrays(request, text.fields(api.Reply(0, *facts)) | {"complete": reply.complete})
+
+    async def _trace(self, work: Callable[[Callable[[], None]], Any], options: http.Options) -> Any:
+        """Runs long work in a thread. It is given a check, which raises once its time is up or its sender has gone."""
+        deadline, is_over = monotonic() + options.timeout, threading.Event()
+
+        def check() -> None:
+            if is_over.is_set() or monotonic() > deadline:
+                raise Overloaded(f"this takes over {options.timeout:g} s; ask for less, or give it a longer timeout")
+
+        job = self._tracers.submit(work, check)
+        try:
+            await asyncio.wait([result := asyncio.wrap_future(job)], timeout=options.timeout)
+            if job.cancel():
+                raise Overloaded("the gateway is still working out other users' contours or maps", 1.0)
+            return await result
+        finally:
+            is_over.set()
+            result.cancel()
 
     @asynccontextmanager
     async def _turn(self, user: str, timeout_s: float) -> AsyncIterator[None]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import math
 import time
 from copy import copy
@@ -87,7 +88,7 @@ class BodyEncoder:
             raise BadRequest(f"the command takes {len(body)} bytes, and the limit is {ENTRY_BYTES_MAX}")
         return command, body
 
-    def additions(self, user: str, asked: list[api.Addition]) -> list[Command]:
+    async def additions(self, user: str, asked: list[api.Addition]) -> list[Command]:
         """As a branch is to log them. That has no budget while it catches up, and other monitors than this run has."""
         made: list[Command] = []
         encoder, run_state = copy(self), copy(self._run_state)
@@ -95,7 +96,7 @@ class BodyEncoder:
         encoder._has_arrays = False
         definitions = {it.name: it for it in run_state.monitors.of(DEFINE)}
         run_state.monitors = Monitors(definitions)
-        run_state.monitors_after = lambda _: [(0, it) for it in made if not it.key and it.name in MONITOR_KINDS]
+        run_state.monitors_after = lambda _: []
         for place, it in enumerate(asked, 1):
             try:
                 if not (it.call.object or it.call.command in (DEFINE, TRACK, RECORD, ALARM, FOLLOW)):
@@ -109,6 +110,9 @@ class BodyEncoder:
             except BadRequest as error:
                 raise BadRequest(f"addition {place} of {len(asked)}: {error}") from None
             made.append(command)
+            if not command.key and command.name in MONITOR_KINDS:
+                run_state.monitors.apply(0, command, -1)
+            await asyncio.sleep(0)  # A thousand would hold up all other clients.
         return made
 
     def _command(self, call: api.Call, uploads: list[Blob]) -> Command:

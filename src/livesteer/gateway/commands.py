@@ -127,10 +127,10 @@ class Commands:
             load = blobs.load_of(command.uploads)
             self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, own, action, cancels))
 
-    def additions(self, caller: Caller, request: api.CheckAdditions) -> api.Additions:
+    async def additions(self, caller: Caller, request: api.CheckAdditions) -> api.Additions:
         if not caller.can_steer:
             raise Unauthorized(f"the token of {caller.user} may watch, but not make a branch")
-        return api.Additions(request.id, self._bodies.additions(caller.user, request.additions))
+        return api.Additions(request.id, await self._bodies.additions(caller.user, request.additions))
 
     def _expect_monitor(self, name: tuple[str, int], command: Command, respond: Respond) -> Respond:
         """Its sender's next command may count on it, without waiting for its ack."""

@@ -416,7 +416,7 @@ class Gateway:
                 async with self._histories:
                     return await read_history(self.log, self.run_state, specs, request)
             case api.CheckAdditions():
-                return self.commands.additions(caller, request)
+                return await self.commands.additions(caller, request)
             case api.ListCheckpoints():
                 await self.log.refresh()
                 return api.CheckpointList(request.id, self.log.checkpoints)

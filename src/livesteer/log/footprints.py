@@ -60,7 +60,6 @@ def _summary(body: bytes) -> Summary:
 _small_summary, _large_summary = lru_cache(1024)(_summary), lru_cache(8)(_summary)
 
 
-@lru_cache(4096)
 def _span(name: str, is_parameter: bool = False) -> _Span:
     low = 1.0 + zlib.crc32(name.encode(errors="replace"))
     return (-low - 1, -low) if is_parameter else (low, low + 1)

@@ -40,6 +40,8 @@ class Ledger:
         self.applied_hash = self._have_hash = digest
         self.pending: deque[Entry] = deque()
         self.batches = 0  # This rank has applied so many batches in this attempt.
+        self._cancels: deque[int] = deque()  # These pending entries cancel a schedule,
+        self._firings: deque[int] = deque()  # and these are alarms' firings.
         self._hold_blobs = hold_blobs
         self._bytes = 0
         self._script_end = self._script_bytes = 0
@@ -56,14 +58,10 @@ class Ledger:
 
     def holds_cancellation(self, last: int) -> bool:
         """Whether an entry up to `last` that has yet to apply cancels a schedule."""
-        return any([not it.key and it.name == CANCEL for it in self._urgent_until(last)])
+        return bool(self._cancels) and self._cancels[0] <= last
 
     def holds_firing(self, last: int) -> bool:
-        return any(map(is_firing, self._urgent_until(last)))
-
-    def _urgent_until(self, last: int) -> list[Command]:
-        entries = islice(self.pending, max(last - self.applied, 0))
-        return [decode_command(it.body) for it in entries if may_be_urgent(it.body)]
+        return bool(self._firings) and self._firings[0] <= last
 
     def take(self, entries: Iterable[Entry]) -> bool:
         """Hold the entries that continue the chain. False if one doesn't, or its large arrays aren't here."""
@@ -74,11 +72,19 @@ class Ledger:
                 return False
             if may_have_blobs(entry.body) and not self._hold_blobs(entry.index, decode_command(entry.body).uploads):
                 return False
+            if may_be_urgent(entry.body):
+                self._note_urgent(entry.index, decode_command(entry.body))
             self.pending.append(entry)
             self._bytes += len(entry.body)
             self.have = entry.index
             self._have_hash = entry.hash
         return True
+
+    def _note_urgent(self, index: int, command: Command) -> None:
+        if is_firing(command):
+            self._firings.append(index)
+        elif not command.key and command.name == CANCEL:
+            self._cancels.append(index)
 
     def short_hash_at(self, index: int) -> int:
         return short_hash(self.hash_at(index))
@@ -101,9 +107,15 @@ class Ledger:
         self.applied = entry.index
         self.applied_hash = entry.hash
         self._bytes -= len(entry.body)
+        for indices in (self._cancels, self._firings):
+            if indices and indices[0] == entry.index:
+                indices.popleft()
         return entry
 
     def forget_after(self, index: int) -> None:
         while self.pending and self.pending[-1].index > index:
             self._bytes -= len(self.pending.pop().body)
+        for indices in (self._cancels, self._firings):
+            while indices and indices[-1] > index:
+                indices.pop()
         self.have, self._have_hash = index, self.hash_at(index)
