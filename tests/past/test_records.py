@@ -243,6 +243,7 @@ def test_only_records_leave_steps_out_and_such_a_step_takes_no_turn_of_its_own(m
         world.run(3)
         for _ in range(20):
             [problem] = user.call(lambda run: run.status()).problems
+            assert user.call(lambda run: run.status()).needs_person == [problem]
             assert "'quay' can't be kept: the budget was short" in problem
             world.run(world.shape.step_s)
         paces.append(1.0)

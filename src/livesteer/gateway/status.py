@@ -93,11 +93,12 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         *_refusals(releases),
     ]
     slow = survey.slow | log.store.slow_disks
-    faults = [*filter(None, troubles), *run_state.problems()]  # These need a person.
-    problems = [*troubles, *log.store.slow_disks.values()]
+    of_past, death = gateway.past.problems(), _unseen_death(run_state, log, state)
+    faults = [*filter(None, [death, *troubles]), *of_past, *run_state.problems()]  # These need a person.
+    problems = [death, *troubles, *log.store.slow_disks.values()]
     applied = min(log.saved, run_state.applied) if run_state.published else log.saved
     logged = log.head
-    problems += [*gateway.past.problems(), gateway.maps_problem()]
+    problems += [*of_past, gateway.maps_problem()]
     if log.is_unread:
         logged, applied = max(vitals.held, run_state.applied), run_state.applied
         problems.append("the log has not been read yet, so the budget and the counts of commands are the nodes'")
@@ -190,6 +191,14 @@ def _losses(run_state: RunState, state: str, roles: dict[str, str], now: float) 
     return losses
 
 
+def _unseen_death(run_state: RunState, log: CommandLog, state: str) -> str:
+    """After a reboot, no node knows of the ranks. Only the log shows that they began, and never closed."""
+    has_begun = log.attempt > log.last_old_attempt and (log.attempt > 1 or log.saved or log.checkpoints)
+    if state == "waiting" and has_begun and not (log.sealed or run_state.everyone) and run_state.has_no_ranks:
+        return f"no node that this gateway hears has ranks of attempt {log.attempt}, which has died or is cut off"
+    return ""
+
+
 def _unserved(gateway: Source, state: str, survey: Survey, stoppages: list[str], now: float) -> list[str]:
     """A lost station or log member costs users nothing, and nor does a node that is back before queries give it up."""
     run_state = gateway.run_state
@@ -197,6 +206,8 @@ def _unserved(gateway: Source, state: str, survey: Survey, stoppages: list[str],
     losses = [] if is_passing else _losses(run_state, state, {}, now)
     if state == "waiting" and not (survey.nodes or gateway.log.sealed):  # It may have restarted during the run.
         losses = ["this gateway can reach none of the run's nodes"]
+    elif death := _unseen_death(run_state, gateway.log, state):
+        losses = [death]
     return [*filter(None, [*losses, *stoppages, *(it.shortage(now) for it in gateway.waits().values())])]
 
 
