@@ -9,7 +9,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from typing import Any
 
 from livesteer.model.cluster import Cluster
@@ -26,11 +26,16 @@ logger = logging.getLogger(__name__)
 
 
 async def serve_until_saved(cluster: Cluster, expects_gateway: bool, ask_for_time: Callable[[], None]) -> None:
-    """Returns once the gateways lack nothing, or none has been at work on it for a few seconds."""
+    """Returns once the gateways lack nothing, or none has been at work on it for a few seconds.
+
+    A gateway that is silent may be frozen or cut off, and not have ended. A node's roles wait for that one.
+    """
 
     async def ask(gateway: Neighbour[tree.Unsaved]) -> dict[str, str] | None:
-        with suppress(OSError, SteeringError):
+        try:
             return (await asyncio.wait_for(gateway.ask(tree.Unsaved()), ASK_S)).things
+        except (OSError, SteeringError) as error:
+            troubles.append(error)
         return None
 
     began = hopeful_at = time.monotonic()
@@ -39,11 +44,12 @@ async def serve_until_saved(cluster: Cluster, expects_gateway: bool, ask_for_tim
         gateways = [stack.enter_context(closing(Neighbour(cluster, it, decoder, ASK_S))) for it in indices]
         while True:
             ask_for_time()
-            asked_at = time.monotonic()
+            asked_at, troubles = time.monotonic(), list[Exception]()
             answers = [it for it in await asyncio.gather(*map(ask, gateways)) if it is not None]
             if not any(answers) and (answers or not expects_gateway):
                 return
-            if not all([why for it in answers for why in it.values()]):
+            is_silent = not answers and any(isinstance(it, TimeoutError) for it in troubles)
+            if is_silent or not all([why for it in answers for why in it.values()]):
                 hopeful_at = asked_at
             if asked_at > min(hopeful_at + _ROLES_PATIENCE_S, began + _SERVING_S_MAX):
                 if answers:
