@@ -22,6 +22,8 @@ from tests.support.deployment import Deployment, deployment
 os.environ.update(ONE_THREAD)
 os.environ["MPIR_CVAR_ENABLE_HEAVY_YIELD"] = "1"  # MPICH then sleeps while it waits, where it would spin
 os.environ["PATH"] = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path(), str(ROOT / ".tools/bin")])
+# Tests play several machines on one, and unpack one stored run many times. So by default they have no state folder.
+os.environ["XDG_STATE_HOME"] = os.devnull
 for name in ("LIVESTEER_DIR", "LIVESTEER_NODE"):  # a test must never join the developer's own run
     os.environ.pop(name, None)
 descriptors.watch_owners()

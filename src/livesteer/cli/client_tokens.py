@@ -109,10 +109,13 @@ def list_(folder: Path, as_json: bool) -> None:
 @_folder
 def revoke(folder: Path, who: str) -> None:
     """Revoke all of a user's tokens, or one by its id. Connections that use them are closed."""
+    from livesteer.log import witness
     from livesteer.log.home import folder_of_home, is_copy, restored_into
 
     cluster = load_cluster(folder)
-    revoked = {it.id: it.user for it in tokens.revoke(folder, who)}
+    permits = tokens.revoke(folder, who)
+    witness.note_revoked([it.digest for it in permits])
+    revoked = {it.id: it.user for it in permits}
     if later := restored_into(folder, cluster):
         raise UsageError(
             f"the run has gone on in {later}, where the token still counts. Run this again with --dir {later}"

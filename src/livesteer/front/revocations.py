@@ -4,6 +4,7 @@
 2. A gateway refuses the tokens that its log names. So a successor, a moved run and a restored one refuse them too.
 3. A gateway logs what only its folder holds, as when the token was revoked while the run was stopped.
 4. Gateways also ask each other, since they go on answering queries while the log can't be read.
+5. A gateway that starts also refuses those that the user's state folder names, in case nobody could be told.
 """
 
 from __future__ import annotations
@@ -18,6 +19,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from livesteer.front import tokens
+from livesteer.log import witness
 from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError
@@ -63,6 +65,9 @@ class Revocations:
 
     async def keep_up(self, own: int, spawn: Callable[[Coroutine[Any, Any, None]], None]) -> None:
         """Learn from the other gateways what was revoked while this one was down and, later, while it is cut off."""
+        with suppress(OSError):
+            async with asyncio.timeout(SILENCE_S / 2):
+                await self._take(await self._disk.run(self._witnessed))
         spawn(self._match_log())
         first_tries = {index: asyncio.Event() for index in range(len(self._cluster.gateways)) if index != own}
         for index, tried in first_tries.items():
@@ -71,6 +76,9 @@ class Revocations:
             async with asyncio.timeout(self._cluster.silence_s):
                 for tried in first_tries.values():
                     await tried.wait()
+
+    def _witnessed(self) -> list[str]:
+        return witness.revoked_among([it.digest for it in tokens.permits(self._folder)])
 
     async def _match_log(self) -> None:
         """Gives the folder and the log what each lacks, at the start and whenever the log gains a revocation."""

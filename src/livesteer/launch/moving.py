@@ -27,7 +27,8 @@ import msgspec
 from msgspec.structs import replace
 
 from livesteer.launch.folder import write_json
-from livesteer.log import home, marks, succession
+from livesteer.launch.handover import take_past_from_home
+from livesteer.log import home, marks, succession, witness
 from livesteer.log.carrying import end_of_file
 from livesteer.log.exporting import ask_gateways
 from livesteer.log.restoring import kept_clusters, restore_number
@@ -96,6 +97,7 @@ class Move:
                 write_json(self._folder / f"former-{cluster.layout.id}.json", cluster)
         if new.log_id == (old := self.earlier[0]).log_id:
             has_moved = home.has_moved(home.log_of(self._folder, old), new)
+            take_past_from_home(self._folder, old)
             asyncio.run(home.hand_on(self._folder, old, marks.host_code(new, 0) if has_moved else 0))
 
     def _log_here(self, cluster: Cluster) -> Path | None:
@@ -141,8 +143,12 @@ def laid_out_after(earlier: Iterable[Cluster], new: Cluster) -> Cluster:
 def adopt_log(folder: Path, cluster: Cluster, data: Path | None) -> str:
     """Makes a lone gateway's log here the home. Returns what to tell the operator, if anything has changed."""
     asyncio.run(succession.reopen(folder, cluster))
-    if cluster.log.endpoints:
-        return ""
+    news = "" if cluster.log.endpoints else _adopt_file(folder, cluster, data)
+    witness.forget(cluster)
+    return news
+
+
+def _adopt_file(folder: Path, cluster: Cluster, data: Path | None) -> str:
     log, mark = home.log_of(folder, cluster, data), marks.mark_in(folder, cluster.log_id, 0)
     with suppress(UsageError):
         home.check_is_newest(folder, cluster, data=data)
@@ -153,6 +159,7 @@ def adopt_log(folder: Path, cluster: Cluster, data: Path | None) -> str:
     if mark.exists() and not (data or log.exists()):  # The log is on the gateway's disk, and these marks will guard it.
         marks.name_host([mark], marks.host_code(cluster, 0))
         return ""
+    take_past_from_home(folder, cluster, data)
     asyncio.run(home.adopt(log, folder, cluster))
     return f"The log's home is now {log.parent}, with {end_of_file(log).head} commands. Use no other copy of it."
 

@@ -316,6 +316,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     from livesteer.front.revocations import Revocations
     from livesteer.front.server import Front
     from livesteer.gateway import Gateway
+    from livesteer.launch.handover import take_past_from_home
     from livesteer.launch.moving import tell_former_gateways
     from livesteer.log.opening import open_for_gateway
     from livesteer.log.restoring import seed_path
@@ -326,6 +327,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     place = cluster.gateways[role.index]
     (await secure.listen(secure.run_keys(cluster), place.tree, role.listen, asyncio.Protocol)).close()
     topology.void_predecessors_locks(Path(role.folder), cluster, role.index, data)
+    take_past_from_home(Path(role.folder), cluster, data.parent.parent)
     log = await open_for_gateway(cluster, Path(role.folder), data, role.index)
     stack.push_async_callback(log.close)
     log.keep_archive(data / f"history-index-{role.index}.sqlite")

@@ -28,6 +28,7 @@ from msgspec.structs import replace
 
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import CONNECTION, HOSTS, run_folder, write_json, write_private
+from livesteer.launch.handover import take_past_from_home
 from livesteer.launch.plan import count_up_from
 from livesteer.log import home, marks
 from livesteer.log.fence import supersedes
@@ -134,6 +135,7 @@ async def replace_host(
     async def write_down() -> None:
         """No successor starts before the folder names it. `tend` gives the log only to a spare that shares it."""
         if is_lone and by_hand and has_lone_gateway(stored := load_cluster(folder), old):
+            take_past_from_home(folder, stored)
             await home.hand_on(folder, stored, marks.host_code(cluster, 0))
         update_folder(folder, cluster.topology)
 

@@ -24,11 +24,18 @@ class Marker:
     """Each file has threads of its own, so one that hangs doesn't hold up the others."""
 
     def __init__(
-        self, paths: Sequence[Path], place: str, data: str = "", host: int = 0, fence: Fence | None = None
+        self,
+        paths: Sequence[Path],
+        place: str,
+        data: str = "",
+        host: int = 0,
+        fence: Fence | None = None,
+        lagging: Sequence[Path] = (),
     ) -> None:
-        """The last path is in the folder of the `fence`."""
+        """The last path is in the folder of the `fence`. No ack waits for those that are `lagging`, by a second."""
         self._fence = fence
         self._keepers = [_Keeper(MarkFile(it, place, data, host), fence if it is paths[-1] else None) for it in paths]
+        self._lagging = [_Keeper(MarkFile(it, place, data, host), None) for it in lagging]
 
     async def advance(self, position: int, link: bytes, head: int) -> None:
         """The record at `position`, whose tag is `link`, is durable. `head` commands are logged up to it.
@@ -37,11 +44,13 @@ class Marker:
         """
         for keeper in self._keepers:
             await keeper.advance(position, link, head)
+        for keeper in self._lagging:
+            keeper.want(position, link, head)
         if self._fence:
             self._fence.check()
 
     async def close(self) -> None:
-        await asyncio.gather(*(keeper.close() for keeper in self._keepers))
+        await asyncio.gather(*(keeper.close() for keeper in (*self._keepers, *self._lagging)))
 
 
 class _Keeper:
@@ -53,10 +62,13 @@ class _Keeper:
         self._unsynced = asyncio.Event()
         self._tending = asyncio.create_task(self._tend())
 
-    async def advance(self, position: int, link: bytes, head: int) -> None:
+    def want(self, position: int, link: bytes, head: int) -> None:
         if position > self._wanted[0]:
             self._wanted = position, link, head
             self._unsynced.set()
+
+    async def advance(self, position: int, link: bytes, head: int) -> None:
+        self.want(position, link, head)
         if self._written != self._wanted and not self._hung:
             self._hung = True  # until the thread says otherwise
             with suppress(TimeoutError):

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from livesteer.log import chain, endings, home, marks, restoring, twins
+from livesteer.log import chain, endings, home, marks, restoring, twins, witness
 from livesteer.log.command_log import CommandLog
 from livesteer.log.fence import Fence
 from livesteer.log.marker import Marker
@@ -97,6 +97,8 @@ async def open_log(
     if run_folder:
         twins.introduce(run_folder, cluster)
         heeded += twins.marks_of_twins(run_folder, cluster)
+    witnesses = witness.marks_of(cluster) if run_folder else []
+    heeded += witnesses
     store: Store
     etcd = etcd_store(cluster, gateway_index) if cluster.log.endpoints else None
 
@@ -127,7 +129,8 @@ async def open_log(
         log.end(ending)
         return log
     host = marks.host_code(cluster, gateway_index)
-    log.marker = Marker(kept, place, os.path.abspath(folder) * store.shared, host, fence) if kept else None
+    data = os.path.abspath(folder) if store.shared else ""
+    log.marker = Marker(kept, place, data, host, fence, witnesses[gateway_index:][:1]) if kept else None
     if fence and not store.shared and log.position:
         with suppress(Unavailable):
             await log.refresh()  # The marks then show that this gateway uses this folder.
