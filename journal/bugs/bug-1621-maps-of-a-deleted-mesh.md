@@ -6,9 +6,9 @@ A model found it with `kept`, which raised `NoSuchObject`, though `livesteer.ope
 
 **Cause.** The client looked the mesh up among the live objects.
 
-**Fix.** As `tracked` does, it falls back on the description of the mesh that comes with a track's map.
+**Fix.** As `tracked` does, it falls back on the description of the mesh that comes with the map.
 
-**What failed, and what is left.** A record's window has no such description, so `kept` still refuses that, and names the calls that can read it.
+**What failed, and what is left.** The first fix covered only tracks, and the finder's script still failed for a record's window. That now comes with the description too.
 
 **Test.** `tests/client/test_gone_and_mixed_meshes.py`.
 

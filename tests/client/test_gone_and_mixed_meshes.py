@@ -48,10 +48,12 @@ def test_a_new_client_reads_the_stored_map_of_a_deleted_mesh(cluster):
         wait_until(lambda: "job" in run.objects())
         run["town"].set("z", 7.5).wait()
         run["town"].track("peak", "z", how="max", shape=(2, 4)).wait()
+        run.record("map", "town", "window", {"field": "z", "shape": (2, 4)}).wait()
+        wait_until(lambda: len(run.series("map").steps))
         run.forget("peak").wait()
         run["job"].set(deletes=True).wait()
         wait_until(lambda: "town" not in run.objects())
     with connected(cluster) as run:
-        assert run.kept("town", "peak").max().value == 7.5
+        assert run.kept("town", "peak").max().value == run.kept("town", "map").max().value == 7.5
         with pytest.raises(livesteer.BadRequest, match="not of 'twon'"):
             run.kept("twon", "peak")

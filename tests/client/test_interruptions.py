@@ -10,7 +10,6 @@ import livesteer
 import livesteer.aio
 from livesteer.wire import api
 from tests.front.fake import serving, serving_in_thread
-from tests.support import unmet
 
 
 @pytest.mark.parametrize("during", [api.Submit, api.Await])
@@ -36,11 +35,21 @@ def test_ctrl_c_gives_the_ticket(tmp_path, during):
         signal.signal(signal.SIGINT, before)
 
 
-@pytest.mark.parametrize("holder", ["future", pytest.param("error", marks=unmet("bug 1264: asyncio makes that error"))])
-async def test_a_command_that_asyncio_gave_up_on_has_a_ticket(tmp_path, holder):
+async def test_a_command_that_asyncio_gave_up_on_has_a_ticket(tmp_path):
     async with serving(tmp_path) as served, livesteer.aio.connect(served.urls, served.token, timeout=60) as run:
         sending = run["water"].add("level", 1)
-        with pytest.raises(TimeoutError) as raised:
+        with pytest.raises(TimeoutError):
             await asyncio.wait_for(sending, 0)
-        ticket = getattr(sending if holder == "future" else raised.value, "ticket", None)
-        assert ticket and await ticket.settle() == 1
+        assert await sending.ticket.settle() == 1
+        assert (await run["water"].add("level", 1)).index == 2  # Its sender knows of the first, and means another.
+
+
+async def test_a_retry_after_asyncio_gave_up_gets_the_first_ones_ticket_and_is_not_logged(tmp_path):
+    async with serving(tmp_path) as served, livesteer.aio.connect(served.urls, served.token, timeout=60) as run:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(run["water"].add("level", 1), 0)
+        assert (await run["water"].add("level", 2)).index == 2
+        with pytest.raises(livesteer.Unavailable, match="was not sent again") as raised:
+            await run["water"].add("level", 1)
+        assert await raised.value.ticket.settle() == 1
+        assert (await run["water"].add("level", 1)).index == 3

@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+from unittest.mock import patch
+
 import pytest
 
-from livesteer import Unavailable
+from livesteer import Overloaded, Unavailable, UsageError
+from livesteer.rank.publishing import showing
 from tests.races.support import acked
+from tests.simulator.toy import Census
 from tests.simulator.world import Shape, World
 from tests.support.races.schedules import Timed, actions, widen_at
 from tests.support.races.subscriptions import watching
@@ -87,3 +91,13 @@ def test_a_subscription_waits_for_a_dead_run_to_be_resumed(boot):
     world.launch(world.job.checkpoints[-1])
     world.until(lambda: replies[-1].attempt == 2, "the subscription has ended")
     acked(world, user.send())
+
+
+def test_a_passing_lack_of_memory_is_no_fault_of_the_query(boot):
+    def lack_room(_, __, args):
+        raise UsageError(showing._NO_ROOM.format(7, "row.level"))
+
+    world = boot()
+    user = world.user("ann").ready()
+    with patch.object(Census, "answer", lack_room), pytest.raises(Overloaded, match="memory limit"):
+        user.call(lambda run: run["row"].census())

@@ -8,6 +8,7 @@ import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
+from hashlib import blake2b
 from pathlib import Path
 from random import Random, SystemRandom
 from typing import TYPE_CHECKING, Any, Unpack
@@ -15,6 +16,7 @@ from typing import TYPE_CHECKING, Any, Unpack
 import numpy as np
 
 from livesteer.client import arguments, compound, forcing, past, tracks
+from livesteer.client.abandoned import Abandoned
 from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.follow import Follower
 from livesteer.client.options import CommandOptions, heed, taken_from
@@ -205,6 +207,7 @@ class Run:
         self.user = session.welcome.user
         self.can_steer = session.welcome.can_steer
         self.known: dict[str, Object] = {}
+        self._abandoned = Abandoned()
         self._budgeting = asyncio.Lock()  # Changes to the budget are made in the order of the calls.
 
     def __getitem__(self, name: str) -> Object:
@@ -584,6 +587,8 @@ class Run:
         size = sum(array.nbytes for array in arrays.values())
         data = arguments.encoded(call.args)  # Decoded below, so that a resend is the same whatever the caller changes.
         timeout_s = seconds(timeout, self.timeout + size / UPLOAD_BYTES_PER_S)
+        identity = partial(_identity, call.object, call.command, data, arrays)
+        self._abandoned.check_no_retry(identity)
         submit = api.Submit(0, "", 0, 0, call.object, call.command, codec.decode(data), call.incarnation)
         submit.seen = session.seen
         submit.withdraws = True
@@ -593,10 +598,18 @@ class Run:
         )
         pending.ticket = pending.acked.ticket = Ticket(pending, session, self.timeout)  # type: ignore[attr-defined]
         session.submit(pending, partial(_bulk().upload, session, arrays, timeout_s) if arrays else None)
+        self._abandoned.watch(pending, identity)
         return pending.acked
 
     def _ask(self, request: Any, timeout: float | None) -> Awaitable[Any]:
         return self.session.request(request, seconds(timeout, self.timeout))
+
+
+def _identity(object: str, command: str, args: bytes, arrays: dict[str, np.ndarray]) -> bytes:
+    digest = blake2b(codec.encode((object, command, args)), digest_size=16)
+    for array in arrays.values():
+        digest.update(array.data)
+    return digest.digest()
 
 
 class connect:

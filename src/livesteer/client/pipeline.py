@@ -56,6 +56,7 @@ class PendingCommand:
         self.deadline = deadline
         self.acked = acked  # The caller's future gives the ticket, or raises, by the deadline.
         self.ticket: Any = None
+        self.is_claimed = False  # True once its caller has asked the ticket what became of it.
         # The command's large arrays must be stored before it is sent.
         self.upload: asyncio.Task[list[Blob]] | None = None
         self.settled = asyncio.Event()

@@ -11,6 +11,7 @@ _UNITS_MAX = 5  # that a refusal names
 _SCALED = re.compile(r"(?i)\d|(cu|cubic|sq|square|thousands?|millions?)\b")  # so that no word in it is the unit
 _BARE = re.compile(r"(?i)\s*units (?:in )?(\S+)\s*")
 _NO_UNIT = re.compile(r"(?i)^\W*\d|\d\d|^n/a$|(?-i:^[A-Z]+/[A-Z]+$)")
+_IN = re.compile(r"(?i)\bin ([^\s,;]*[^\s,;.)])")
 _PLURAL = re.compile(r"(?<=\w)\(s\)")  # as in "gauge(s)"
 _KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))unit(?:s|\(s\))?(?:[ _]of[ _](\w+))?\"?\s*[:=,;|\t]")
 
@@ -47,8 +48,9 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
 
 
 def in_titles(titles: list[str], takes: tuple[str, str]) -> tuple[str, str]:
-    """The units in brackets that could be the times' and the values', where the simulation `takes` these."""
+    """The units, in brackets or after "in", that could be the two columns' for a simulation that `takes` these."""
     found = [it for title in titles for it in headings.bracketed(_PLURAL.sub("", title))]
+    found += [it for title in titles for it in _IN.findall(title[:_CHARS_MAX])]
     times = [it for it in found if takes[0] and _is_time_unit(it)]
     values = [it for it in found if takes[1] and _is_value_unit(it) and _is_like(it, takes[1])]
     return _joined(times), _joined(values)

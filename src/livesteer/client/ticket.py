@@ -59,6 +59,7 @@ class Ticket(TicketBase):
     async def settle(self, timeout: float | None = None) -> int:
         """The index of a command that was in doubt, once it is known. Raises its refusal if it was refused."""
         order = self._order
+        order.is_claimed = True
         try:
             async with asyncio.timeout(min(self._seconds(timeout), 1e9)):
                 await order.settled.wait()

@@ -42,13 +42,11 @@ async def read(
 async def kept(
     request: Request, specs: Mapping[str, ObjectSpec], args: dict[str, Any], timeout_s: float, last_kept: bool
 ) -> Kept:
-    """A track knows enough of its mesh to be read once that has been deleted."""
+    """A map comes with enough of its mesh to be read once that has been deleted."""
     from livesteer.client.kept import Kept  # which loads the views
 
     answer = await _fetch(request, api.KEPT, args, timeout_s, last_kept)
-    name, space = args["object"], answer.result.pop("space", None)
-    if name not in specs and not space:
-        raise BadRequest(f"{name} has been deleted, so read this record's maps with `recorded` or `series`")
+    name, space = args["object"], answer.result.pop("space")
     return Kept(answer, specs.get(name) or ObjectSpec(name, "mesh", **space))
 
 

@@ -30,7 +30,7 @@ from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies, Tally
 from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
-from livesteer.model.view import VIEW_ERRORS, Again, TooSoon
+from livesteer.model.view import VIEW_ERRORS, Again, TooSoon, node_error
 from livesteer.views import batch as batches
 from livesteer.wire import api, codec, tree
 
@@ -270,7 +270,7 @@ class Flights:
             answer = tally.answers[item.number]
             needed = item.plan.needed
             if answer and answer.error:
-                raise BadRequest(answer.error)
+                raise node_error(answer.error)
             if not answer or needed is None or answer.area < needed or item.key in run_state.overlapping:
                 proved = False
             size += answer.size if answer else 0

@@ -11,6 +11,7 @@ from livesteer.gateway.caller import Caller
 from livesteer.gateway.past.book import Placed
 from livesteer.gateway.past.service import TIME_MAX, Past
 from livesteer.gateway.run_state import RunState
+from livesteer.gateway.track_monitors import space_of
 from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks, arguments_of, deadline_of
 from livesteer.model.coordinates import brief
@@ -121,6 +122,7 @@ class KeptMaps:
         assert isinstance(found, api.Recorded)
         window = {it: found.question.args[it] for it in ("field", "axis") if found.question.args.get(it)}
         result = found.reply.result | window | {"name": asked.name, "object": asked.object, "order": record.index}
+        result["space"] = space_of(found.spec)
         return replace(found.reply, id=query.id, result=result)
 
     async def _last_stored(self, query: api.Query, track: Placed) -> Sheet:

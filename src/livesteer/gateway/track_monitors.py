@@ -52,7 +52,7 @@ def make(run_state: RunState, call: api.Call) -> Command:
     args["unit"] = formula.field.unit if args["how"] in ("max", "min") else spec.time_unit
     args |= {"extent": plan.args["frame"], "form": windows.form_of(spec)}
     args |= {"reads": list(formula.stored), "calls": list(formula.calls)}
-    args["space"] = {it: getattr(spec, it) for it in ("domain", "crs", "unit", "time_unit")}  # for when no rank is left
+    args["space"] = space_of(spec)
     units = {it: spec.fields[it].unit for it in formula.stored} | {COORDINATES: spec.unit}
 
     samples, others = math.prod(args["shape"]), run_state.expected_monitors().of(TRACK)
@@ -102,3 +102,8 @@ def _cure(shape: Any, share: float) -> str:
     sides = [int(count * math.sqrt(max(share, 0.0))) for count in shape]
     rows, columns = [count - count % 10 if count > 50 else count for count in sides]
     return f"use shape=({rows}, {columns})" if rows and columns else "no shape would fit, so wait for longer steps"
+
+
+def space_of(spec: ObjectSpec) -> dict[str, Any]:
+    """What a map needs of its mesh, for when no rank has that."""
+    return {it: getattr(spec, it) for it in ("domain", "crs", "unit", "time_unit")}

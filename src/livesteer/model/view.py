@@ -11,12 +11,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.model import crs, outlines
-from livesteer.model.errors import Overloaded
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError
 from livesteer.model.outlines import is_nested
 from livesteer.model.params import bind, check
 from livesteer.model.spec import ObjectSpec, Param
 
 # A view is the simulation's own code, and must not end the role that runs it. Rust's panics are no Exceptions.
+SHORT_OF_MEMORY = "since the job is too near its memory limit"
 VIEW_ERRORS = BaseException
 KNOWN = "finer levels are known"  # in the arguments of a plan from `View.in_one_round`
 _GUESS = "guess of the finer levels"  # no parameter has such a name
@@ -198,3 +199,8 @@ def load_view(path: str) -> View:
 def blame(what: str, error: BaseException) -> str:
     """Short text that can be sent, whatever the error's own is."""
     return f"{what}: {type(error).__name__}: {error}"[:500].encode(errors="replace").decode()
+
+
+def node_error(text: str) -> SteeringError:
+    """What a node has answered in place of its piece. A lack of memory may pass, and is no fault of the request."""
+    return Overloaded(text, 1.0) if SHORT_OF_MEMORY in text else BadRequest(text)

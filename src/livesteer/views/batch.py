@@ -35,7 +35,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.pieces import Pieces
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import quietly
-from livesteer.model.view import VIEW_ERRORS, Abort, Again, Plan, Result, blame, load_view
+from livesteer.model.view import VIEW_ERRORS, Abort, Again, Plan, Result, blame, load_view, node_error
 from livesteer.views.common import PartsView
 from livesteer.views.formats import ERROR, IN_PYTHON, NOTHING, PARTS, QUESTION, RECORD, VALUE, Buffer, samples_of
 from livesteer.wire import codec
@@ -210,12 +210,12 @@ def split(answers: Sequence[Buffer]) -> dict[int, Answer]:
 def finish(
     spec: ObjectSpec, path: str, plan: Plan, answer: Answer | None, whole: bool, silent: int | None = None
 ) -> Result:
-    """The reply's result, or the plan of another round. Raises a node's error as BadRequest, or the view's own.
+    """The reply's result, or the plan of another round. Raises a node's error, or the view's own.
 
     If the answer isn't whole, `silent` is the cover of the nodes that are missing from it, or None if that is unknown.
     """
     if answer and answer.error:
-        raise BadRequest(answer.error)
+        raise node_error(answer.error)
     view, partials = load_view(path), answer.partials if answer else []
     if not isinstance(view, PartsView):
         partials = list(map(codec.decode, partials))
