@@ -34,7 +34,7 @@ A look took 0.6 ms on a busy machine, and was [later cut to a quarter](cost-of-t
 - A solver that takes more than the margin within one step, or within 2 s, can still be killed where it would have lived unsteered.
 - Copies of static fields, and buffers that a gather has pinned, are not given up.
 - Steering's private memory is not counted ahead: a track's tiles, a write's undo copy, and the roles themselves.
-- An upload that never fits holds up later commands, and the status says why. The run's end and a resume broadcast it with no such check, so skip that command.
+- An upload that never fits holds up later commands, and the status says why. The run's end [leaves it out](bugs/bug-1925-end-broadcasts-without-room.md). A resume broadcasts it with no such check, so skip that command.
 
 ## What a tester found
 

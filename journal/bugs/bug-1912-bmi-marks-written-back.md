@@ -6,7 +6,7 @@ A model saw it once, and another repeated it. An add to one cell put -9999 into 
 
 **Cause.** `set_value` takes the whole array, which was made from what `get_value` had shown.
 
-**Fix.** From format 7, only the cells that the step's writes have changed are sent, by `set_value_at_indices`. If that is absent, or leaves the values as they were, the whole array is sent as before. Such a model still gets its marks back, as BMI has no other way to write.
+**Fix.** From format 7, only the cells that the step's writes have changed are sent, by `set_value_at_indices`. If that is absent, or leaves the values as they were, the whole array is sent as before. Such a model still gets its marks back, as BMI has no other setter, and nothing tells a mark from a value. That case is an expected failure in `tests/bmi/test_writes.py`.
 
 **What failed.** Joining the indices with `union1d` made the larger write take 324 ms.
 

@@ -6,6 +6,7 @@ import pytest
 from livesteer.bmi.variables import declare
 from tests.bmi.models import DEPTHS, raster
 from tests.commands.ranks import Ranks
+from tests.support import unmet
 
 WEST = (495, 195, 505, 225)  # the first node of each row
 
@@ -62,6 +63,15 @@ def test_a_mark_that_get_value_shows_is_not_written_back(rules, hidden):
     ranks = commanded(model)
     assert ranks.apply(ranks.command("add", field="depth", value=100, region=WEST), rules=rules).fate == "applied"
     assert held.tolist() == [101, 2, 3, 4, 105, 6, 7, 8, 109, 10, 11, hidden]
+
+
+@unmet("bug 1912: set_value takes only whole arrays")
+def test_a_model_with_no_setter_by_indices_keeps_what_lies_under_its_marks():
+    held = DEPTHS.copy()
+    model = with_inputs({"depth": held}, value=lambda *_: np.append(held[:-1], -9999))
+    model.set_value = lambda _, new: np.copyto(held, new)
+    commanded(model).run("add", field="depth", value=100, region=WEST)
+    assert held[-1] == 12
 
 
 def unimplemented(*_):

@@ -206,3 +206,22 @@ def test_the_folder_is_weighed_only_near_a_limit_and_the_margin_is_the_same(tmp_
         assert room.is_short(tmp_path, share) == expected
         if all(left - claimed >= limit / 10 for left, limit in limits):
             assert weighed == ["claim-1"]
+
+
+@pytest.mark.parametrize(("used", "status"), [(0, "applied"), (180, "not_applied")])
+def test_the_runs_end_takes_a_large_array_only_if_every_rank_has_room(
+    start_cluster, tmp_path, monkeypatch, used, status
+):
+    (tmp_path / "used").write_text(str(used))
+    monkeypatch.setenv("PYTHONPATH", str(ROOT))
+    command = [sys.executable, ROOT / "tests/solvers/limited.py", tmp_path]
+    cluster = start_cluster(nodes=2, ranks=2, mpi=True, command=command, wait=False)
+    with cluster.connect(timeout=60) as run:
+        sea = wait_until(lambda: run.objects().get("sea"))
+        sea.add("h", 1.0).wait()
+        (tmp_path / "hold").touch()
+        cluster.hold("agent1")  # so that only the run's end can bring the array to all ranks
+        tickets = [sea.add("h", 1.0), sea.scatter("h", np.ones((1024, 2048))), sea.add("h", 1.0)]
+        (tmp_path / "hold").rename(tmp_path / "end")
+        cluster.wait_simulation()
+        assert [it.wait().status for it in tickets] == ["applied", status, status]

@@ -1,6 +1,7 @@
 """Ranks with 8 MiB of private fields each, in a job whose memory limit is made up.
 
 The job may take 200 MiB. It uses what the node's folder holds, and as many MiB as the file `used` says.
+It waits while there is a file `hold`, and ends once there is a file `end`.
 """
 
 import sys
@@ -27,6 +28,11 @@ h = np.zeros((1, 1024, 1024))
 sea["h"] = lambda: h
 for step in range(1, 10**6):
     time.sleep(0.1)
-    steering.agree(1.0)
-    steering.apply(step, float(step))
+    while (home / "hold").exists():
+        time.sleep(0.02)
+    last = not steering.agree(float(not (home / "end").exists()))
+    steering.apply(step, float(step), last=last)
     steering.publish(step, float(step))
+    if last:
+        break
+steering.close()

@@ -10,6 +10,8 @@ and an attempt that passes the step without them is refused.
 
 from __future__ import annotations
 
+import logging
+
 import numpy as np
 
 from livesteer.frames.mailbox import Mailbox
@@ -22,6 +24,7 @@ from livesteer.rank.log.payloads import Payloads
 from livesteer.wire import codec
 
 _RANKS_MAX = 1 << 20
+logger = logging.getLogger(__name__)
 
 
 def cannot_pass(closings: list[Outcome]) -> str:
@@ -85,8 +88,15 @@ class Sealer:
             if ledger.have >= ledger.applied + len(ending.entries):
                 return
         ledger.forget_after(ledger.applied + to_repeat)
-        self._payloads.expect_script(ledger.have + len(ending.entries))
-        if not ledger.take(ending.entries):
+        entries = self._payloads.with_room(ending.entries)
+        if len(entries) < len(ending.entries) and comm.rank == 0:
+            logger.warning(
+                "the run ends without command %d and those after, since the job is too near its memory limit to take "
+                "that one's arrays; resume it with more memory to apply them",
+                ending.entries[len(entries)].index,
+            )
+        self._payloads.expect_script(ledger.have + len(entries))
+        if not ledger.take(entries):
             raise UsageError("the log does not continue from the commands that this attempt has applied")
 
     def seal_without_boundary(self, step: int) -> None:

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Container
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 
+from livesteer.frames.room import FOR_REQUESTS, NoRoom, room_for
 from livesteer.model.entries import Blob, Entry
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.log.array_relay import ArrayRelay
@@ -31,6 +33,26 @@ class Payloads:
         Each is broadcast only as its command applies, so that no rank ever holds more than one command's.
         """
         self._mapped, self._scripted = {}, last
+
+    def with_room(self, entries: list[Entry]) -> list[Entry]:
+        """The entries before the first whose arrays some node has no memory to take by broadcast. Collective."""
+        for place, entry in enumerate(entries):
+            blobs = decode_command(entry.body).uploads if may_have_blobs(entry.body) else []
+            if blobs and not self._has_room(sum([it.nbytes for it in blobs]) + max([it.nbytes for it in blobs])):
+                return entries[:place]
+        return entries
+
+    def _has_room(self, size: int) -> bool:
+        """Each rank keeps its claim until all have voted, so that a node's ranks count each other's."""
+        has_room = np.ones(1)
+        with ExitStack() as claims:
+            try:
+                if self._folder:
+                    claims.enter_context(room_for(self._folder, size, FOR_REQUESTS))
+            except OSError as error:
+                has_room[0] = not isinstance(error, NoRoom)
+            self._comm.minimum(has_room)
+        return bool(has_room[0])
 
     def hold(self, index: int, blobs: list[Blob]) -> bool:
         """Map the files that the agent has staged. A mapping outlives its file and the agent, and copies on write."""
