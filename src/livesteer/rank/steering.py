@@ -282,7 +282,7 @@ class Steering:
     def on_access(self, update: Callable[[], object]) -> Callable[[], object]:
         """Have `update` set the layouts and rows, at a boundary that is about to use the objects, and at no other.
 
-        It is called again if a command then changes anything, so it must not overwrite a writable field.
+        It is called again if a command then changes anything, and can't undo that command's writes or sets.
         It must not communicate. Its time counts against the budget.
         """
         self._publisher.bindings.on_access = update

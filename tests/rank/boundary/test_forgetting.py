@@ -135,3 +135,45 @@ def test_on_access_cannot_undo_a_set_that_the_solver_has_yet_to_hear_of():
         return own["gain"], knobs["gain"]
 
     assert replay(solver, set_knobs(gain=2.0, effects=("gain",)), write("set", "bed", 5.0, LEFT)) == [(3, 3)]
+
+
+@KINDS
+@pytest.mark.parametrize("makes_new_array", [False, True])
+def test_on_access_cannot_undo_a_write_that_the_solver_has_yet_to_hear_of(kind, makes_new_array):
+    """The field is a copy, which the solver takes back after the step."""
+
+    def solver(steering, rank):
+        def download():
+            if makes_new_array:
+                host[0] = device.copy()
+            host[0][...] = device
+
+        device, host = np.zeros((4, 8)), [np.zeros((4, 8))]
+        water = steering.mesh("water", domain=WHOLE, cells=(8, 4), fields={"bed": Field(writable=True)})
+        water.set_layout(0, (0, 0), (8, 4))
+        water["bed"] = lambda: host[0]
+        water.request(lambda target: None, name="note")
+        steering.on_access(download)
+        for step in 1, 2, 3:
+            if steering.end_step(step, float(step), float, last=step == 3)[1]:
+                device[...] = host[0]
+        return device[0, ::4].tolist()
+
+    note = Command("water#0", "note", {}, checked=True, queued=True, format=FORMAT)
+    sent = [write("set", "bed", 0.0, LEFT), note, write("add", "bed", 2.0, WHOLE), note, write("add", "bed", 3.0, LEFT)]
+    assert replay(solver, *sent, note, write("add", "bed", 1.0, WHOLE), note, kind=kind) == [[6, 3]]
+
+
+def test_a_write_stays_out_of_an_array_that_on_access_chooses_later():
+    def solver(steering, rank):
+        layers, shown = np.zeros((2, 4, 8)), []
+        knobs = steering.parameters("knobs", layer=Param(0))
+        water = steering.mesh("water", domain=WHOLE, cells=(8, 4), fields={"salt": Field(writable=True)})
+        water.set_layout(0, (0, 0), (8, 4))
+        water["salt"] = lambda: shown[-1]
+        steering.on_access(lambda: shown.append(layers[knobs["layer"]]))
+        three_steps(steering)
+        return layers[:, 0, 0].tolist()
+
+    sent = [write("set", "salt", 1.0, WHOLE), set_knobs(layer=1), write("add", "salt", 2.0, WHOLE)]
+    assert replay(solver, *sent) == [[1, 2]]

@@ -8,6 +8,7 @@ from livesteer import Field, Region
 from livesteer.model.entries import FORMAT, Command, Entry, Outcome, chain
 from livesteer.rank.commands import tentative
 from livesteer.wire import codec
+from tests.support import unmet
 from tests.support.rank.boundary.quiet import run  # noqa: F401
 from tests.support.rank.replays import replay
 
@@ -125,3 +126,38 @@ def test_a_checkpoint_holds_the_calls_that_the_solver_has_yet_to_take():
         assert not stops and again["levels"] == 2 and again["weights"].tolist() == [0, 1, 2]
         assert (type(again["at"]), again["at"]) == (type(call["at"]), call["at"])
         assert type(again["region"]) is type(call["region"]) and again["region"].bounds == call["region"].bounds
+
+
+@unmet("bug 1707: only the written cells are watched")
+def test_what_the_proposal_changes_in_other_cells_is_taken_back_too(run):  # noqa: F811
+    def stable_dt():
+        if not depth.all():
+            speed[...] = 0
+        return float(depth.sum())
+
+    depth, speed = np.ones((2, 4, 4))
+    pond = run.steering.mesh("pond", domain=(0, 0, 4, 4), cells=(4, 4), fields={"depth": Field(low=0), "speed": ""})
+    pond.set_layout(0, (0, 0), (4, 4))
+    pond["depth"], pond["speed"] = lambda: depth, lambda: speed
+    list(end_steps(run, 40, stable_dt))
+    args = {"field": "depth", "value": 0.0, "region": [0, 0, 2, 4]}
+    send(run, Command(pond.key, "set", args, builtin=True, format=FORMAT))
+    for _ in end_steps(run, 5, stable_dt):
+        assert speed.sum() == (0 if run.steering.index else 16)
+
+
+@unmet("bug 1710: a checkpoint is rank 0's")
+def test_a_checkpoint_holds_the_calls_of_an_object_that_rank_0_lacks():
+    def declare(steering):
+        water = steering.mesh("water", domain=(0, 0, 4, 4), cells=(4, 4), fields={"speed": ""})
+        return water.request(lambda target: None, name="flush")
+
+    def solver(steering, rank):
+        if rank:
+            declare(steering)
+        for step in 1, 2:
+            steering.end_step(step, float(step), float)
+        return steering.checkpoint(together=True)
+
+    saved, _ = replay(solver, Command("water#0", "flush", {}, checked=True, queued=True, format=FORMAT), size=2)
+    assert list(declare(livesteer.attach(resume=saved, unsteered=True))) == [{}]

@@ -11,6 +11,7 @@ run. It is called whenever the solver has had control, and whenever a command ha
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable, Sequence
+from contextlib import AbstractContextManager, ExitStack
 from enum import IntEnum
 from functools import partial
 from operator import is_
@@ -168,6 +169,8 @@ class Bindings:
         self.staging = Staging()
         self.is_updating = False  # True while `on_access` runs.
         self.unheard: set[str] = set()  # Each "object.name" that a command has set, and the solver has yet to act on.
+        # By object and field: what keeps `on_access` from undoing this boundary's writes (commands/written.py).
+        self.held: dict[Hashable, Callable[[], AbstractContextManager[None]]] = {}
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
         self.unfinished = False  # True for a frame that is kept before `publish`, so new lent arrays may yet change.
@@ -210,8 +213,8 @@ class Bindings:
     def note_solvers_turn(self) -> None:
         """The solver's own loop has had control, or is about to."""
         self.forget(_TABLES)
-        if self.unheard:
-            self.unheard.clear()
+        if self.unheard or self.held:
+            self.unheard, self.held = set(), {}
 
     def update_objects(self, needed: Stale = Stale.VALUES) -> None:
         """Call it inside a timed call, before any object is used. It does nothing unless so much is stale."""
@@ -220,11 +223,17 @@ class Bindings:
         self.is_updating = True
         try:
             if self.on_access:
-                self.run_hook(self.on_access)
+                self.run_hook(partial(self._holding_writes, self.on_access) if self.held else self.on_access)
             if self.staging.has_work:
                 self.run_hook(self.staging.test)
         finally:
             self.is_updating, self.stale = False, Stale.NOTHING
+
+    def _holding_writes(self, on_access: Callable[[], object]) -> None:
+        with ExitStack() as stack:
+            for hold in self.held.values():
+                stack.enter_context(hold())
+            on_access()
 
     def run_hook(self, hook: Callable[[], Any]) -> Any:
         """For `on_access` and the proposal. What they edit is no command's doing."""

@@ -192,7 +192,7 @@ class CheckedSteering(Steering):
         if self._is_checking():
             self._findings.meet(f"publish({step})")
             if step == self.step:
-                self._boundary.update_objects()
+                self._publisher.bindings.update_objects()
                 with self._publisher.bindings:
                     calmly(self._check_step)
                 self._findings.raise_any()

@@ -51,6 +51,7 @@ from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
 from livesteer.rank.commands.whereabouts import Whereabouts
+from livesteer.rank.commands.written import write_beside_hook
 from livesteer.rank.log.fates import read_vote, vote_for
 from livesteer.rank.objects.ghosts import follow_owners
 from livesteer.rank.objects.hidden import consult
@@ -672,7 +673,10 @@ class Applier:
             if originals and staged.writes and isinstance(target, Fielded):
                 field = command.args["field"]
                 originals.keep_cells(target, field, target.array(field), staged.rows, staged.blocks())
-            target.write(staged.commit)
+            if isinstance(target, Fielded) and staged.writes and self._may_be_refilled(target, command):
+                write_beside_hook(self._bindings, target, command.args["field"], staged)
+            else:
+                target.write(staged.commit)
             return self._result_of(staged)
         except BaseException as failure:
             if isinstance(failure, Exception) and not is_promised:
@@ -683,6 +687,13 @@ class Applier:
         finally:
             self._bindings.keeper = None
             self.verdicts.note_own_change()
+
+    def _may_be_refilled(self, target: Fielded, command: Command) -> bool:
+        """Whether `on_access` might undo a write. A setter or a reaction hands it to the solver before that can run."""
+        if not (self._bindings.on_access and target.refilled.get(command.args["field"], True)):
+            return False
+        is_handed_over = target.has_remote or self._reactions.follow(command.effects)
+        return self.rules.sees_earlier_changes and not (is_handed_over or self._reactions.owed)
 
     def _result_of_call(self, target: Steerable, command: Command, pieces: int | None) -> Result:
         declared = target.spec.commands[command.name].params.values()

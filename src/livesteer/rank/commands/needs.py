@@ -3,7 +3,7 @@
 `Commands.needs` and `Boundary._needs` are the only places that raise them. A shortcut is taken only if every flag that
 is raised is on its list. So a new duty takes the full way until somebody adds its flag to a list.
 
-The flags are plain integers, since a set of them is tested at most steps, and an `IntFlag` takes 20 times as long.
+The flags are plain integers, since a set of them is tested at most steps, and an `IntFlag` takes 15 times as long.
 """
 
 from __future__ import annotations

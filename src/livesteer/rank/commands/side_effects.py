@@ -17,7 +17,7 @@ from livesteer.budget import clock
 from livesteer.budget.sensor import QUICK_S_MAX
 from livesteer.model.errors import UsageError
 from livesteer.rank.bindings.storage import is_writable
-from livesteer.rank.commands.undo import Block, Copies, Originals, copy_cells, differs, whole_rows
+from livesteer.rank.commands.undo import Block, Copies, Originals, copy_cells, differs, restore_cells, whole_rows
 from livesteer.rank.objects.objects import Fielded
 
 
@@ -67,7 +67,4 @@ class SideEffects:
 def _put_back(owner: Fielded, name: str, rows: np.ndarray, copies: Copies) -> None:
     """The solver has made this change itself, so `on_edit` doesn't hear of it."""
     if is_writable(owner.array(name), rows.view):
-        values = owner.edit(name, rows, announced=True)
-        for block, cells in copies:
-            (now := block.read(values))[...] = cells
-            block.write(values, now)
+        restore_cells(owner.edit(name, rows, announced=True), copies)

@@ -210,6 +210,12 @@ def copy_cells(storage: Any, blocks: Sequence[Block]) -> Copies:
     return [(it, it.read(storage) if it.is_copied(storage) else it.read(storage).copy()) for it in blocks]
 
 
+def restore_cells(storage: Any, copies: Copies) -> None:
+    for block, cells in copies:
+        (now := block.read(storage))[...] = cells
+        block.write(storage, now)
+
+
 def differs(now: np.ndarray, before: np.ndarray) -> bool:
     bits = f"u{before.itemsize}"
     return bool((now.view(bits) != before.view(bits)).any())
