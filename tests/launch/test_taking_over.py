@@ -184,9 +184,19 @@ def test_a_backup_stands_in_for_a_disk_that_is_out_of_reach(site, since):
     assert ack(mended, 1) == [2]
 
 
-def test_a_revocation_in_a_local_run_fails_once_a_copy_has_its_log(site):
+def test_a_branch_whose_host_is_gone_moves_from_its_seed_with_no_loss(site, parent, silence):
+    with Log(parent) as log:
+        log.change(attempt=2)
+    said = tool(site, "branch", mended := site.home / "mended", "--take-over", "--gone", "127.0.0.1")
+    site.folder, seed = mended, next(mended.glob("restored-*"))
+    assert f"--from {seed}" in said
+    assert not restore(site, seed, "--gone", "127.0.0.1", "--gateway-hosts", "127.0.0.2")[1]
+    assert ack(mended, 1) == [2]
+
+
+def test_a_revocation_in_a_local_run_reaches_the_copy_that_has_its_log(site):
     site.must("livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "-c", "pass")
     ack(site.folder, 1)
     tokens.issue(site.folder, "ben", True)
     ack(copy := shutil.copytree(site.folder, site.home / "copy"), 1)
-    assert f"The log's home is {copy}" in tool(site, "token", "revoke", "ben", code=1)
+    assert "Revoked" in tool(site, "token", "revoke", "ben") and not tokens.named(copy, "ben")

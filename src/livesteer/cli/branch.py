@@ -93,7 +93,8 @@ def branch(new_dir: Path, target: str | None, token_file: Path | None, ca: Path 
     if made.checkpoint and made.checkpoint_step is None:
         click.echo("That copy has not been checked, since only the solver can read it. `attach` checks that it fits.")
     if not (new_dir / HOSTS).exists():
-        click.echo(f"Start it with `livesteer run {place} -- SOLVER`, or a demo's with `livesteer demo {place}`")
+        resume = f"--resume {place}"  # Without that option, any start but the first would begin another run.
+        click.echo(f"Start it with `livesteer run {resume} -- SOLVER`, or a demo's with `livesteer demo {resume}`")
     else:
         variable = f", and {shlex.join([f'LIVESTEER_CHECKPOINT={made.checkpoint}'])}" if made.checkpoint else ""
         click.echo(f"Start its roles and its solver as you did this run's, on the same hosts, with {place}{variable}")

@@ -153,7 +153,7 @@ def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[st
     """Names the gateway if it can't be told, and may not be reading this folder. Adds those that only it had."""
     from livesteer.front.revocations import swap
     from livesteer.launch.local import SAVED
-    from livesteer.log.home import is_copy
+    from livesteer.log.home import folder_of_home, is_copy
     from livesteer.wire.tree import Revoked
 
     address = cluster.gateways[index].tree
@@ -164,10 +164,11 @@ def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[st
             revoked.update(theirs)
             swap(cluster, index, Revoked(digests))
     except OSError as error:
-        # Only a local run's gateways must read this folder, unless `init` has moved the run or a copy has its log.
-        is_local = not (folder / HOSTS).exists() and (folder / "runs" / cluster.run_id / SAVED).exists()
-        if not is_local or is_copy(folder, cluster):
+        # Only a local run's gateways must read the folder of its log. One that `init` has moved is local no longer.
+        if (folder / HOSTS).exists() or not (folder / "runs" / cluster.run_id / SAVED).exists():
             return f"gateway{index} at {address} ({str(error) or 'no answer'})"
+        if is_copy(folder, cluster) and (there := folder_of_home(folder, cluster)):
+            revoked.update({it.id: it.user for it in tokens.revoke(there, who)})
     return None
 
 

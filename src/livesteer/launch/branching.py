@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import secrets
+import shlex
 import shutil
 import sqlite3
 import tempfile
@@ -43,11 +44,11 @@ from livesteer.log.exporting import Incomplete
 from livesteer.log.opening import with_credentials_in
 from livesteer.log.rules import Draft
 from livesteer.log.script import WholeLog
-from livesteer.log.settings import run_in, settings_in
+from livesteer.log.settings import forget_source, run_in, settings_in
 from livesteer.model import provenance
 from livesteer.model.cluster import Branch, Cluster, LogPlace, load_cluster, split_address
 from livesteer.model.entries import Checkpoint, Progress
-from livesteer.model.errors import UsageError
+from livesteer.model.errors import Unavailable, UsageError
 from livesteer.past.backups import add_past, last_attempt_in, unpack_shares
 from livesteer.rank.log.takeover import note_attempt
 from livesteer.wire import codec, packed
@@ -143,7 +144,11 @@ def take_over(
                 remains.refuse_losses(restoring.seed_path(folder, cluster), cluster)
             move_tokens(folder, places)
             _write_like(parent, old, folder, cluster)
-    return [*said, *lacks, *remains.losses(restoring.seed_path(folder, cluster), cluster)]
+    seed = restoring.seed_path(folder, cluster)
+    if gone:
+        words = shlex.join(["livesteer", "init", "--resume", "--dir", str(folder), "--from", str(seed)])
+        said.append(f"It has the same hosts. To give it others: `{words} --gone {','.join(gone)} --nodes ...`")
+    return [*said, *lacks, *remains.losses(seed, cluster)]
 
 
 def _export_parent(parent: Path, backup: Path, data: Path | None, skip: Sequence[int], accepts_loss: bool) -> list[str]:
@@ -158,6 +163,8 @@ def _export_parent(parent: Path, backup: Path, data: Path | None, skip: Sequence
                 "--skip the commands whose arrays are lost. To go on without the rest, add --accept-loss"
             ) from None
         return [lack]
+    except Unavailable as error:
+        raise Unavailable(f"{error}. Or back the run up where its disks are, and give that file as --from") from None
     return []
 
 
@@ -246,6 +253,7 @@ def _seed(
             WholeLog(whole.run_id, stored).replay(progress or None)  # It is checked as the first attempt's will be.
         with database:
             database.execute("DELETE FROM snapshots")
+            forget_source(database)
             database.executemany("REPLACE INTO records (position, record) VALUES (?, ?)", enumerate(stored, 1))
         for digest in arrays.keys() - packed.digests(backup):
             packed.pack(database, digest, arrays[digest])

@@ -33,6 +33,12 @@ def note_lack(path: Path) -> None:
         database.execute("INSERT INTO settings VALUES (?, 1)", (_OPEN,))
 
 
+def forget_source(database: sqlite3.Connection) -> None:
+    """For a branch's seed, which is no backup of the folder that it was made from."""
+    if database.execute("SELECT 1 FROM sqlite_master WHERE name = 'settings'").fetchone():
+        database.execute("DELETE FROM settings WHERE name IN (?, ?, ?, ?)", (_GATEWAY, _FOLDER, _RUN, _OPEN))
+
+
 def live_gateways_in(path: Path) -> list[str]:
     """Their addresses, if the backup was taken while any was running."""
     return _values(path, _GATEWAY)
