@@ -12,6 +12,7 @@ from livesteer.client import branches
 from livesteer.tracks import interim
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, branch, end, pour, reach, resume, water
 from tests.simulator.world import World
+from tests.support import unmet
 from tests.support.past.branches import keep, kept, stands
 from tests.support.past.firm_monitors import day, order
 from tests.support.past.records import alarms, do, read, start
@@ -223,3 +224,25 @@ def test_an_addition_is_for_the_object_that_has_its_name_at_its_step():
         resume(world, None)
         stands(world)
         assert world.job.ranks[0].weir.values == {"crest": 7.0, "gate": 2.0}
+
+
+@pytest.mark.parametrize(("short_by", "status"), [(2, "applied"), (5, "skipped")])
+def test_a_branch_has_the_commands_of_the_step_at_which_it_stands_though_that_is_beyond_its_end(short_by, status):
+    with World(replace(POND, stride=5)) as world:
+        poured = pour(start(world), inflow=1)
+        branch(world, until_step=poured.step - short_by)
+        user = resume(world, None)
+        stands(world)
+        is_applied = world.job.step == poured.step
+        assert world.job.ranks[0].pond["inflow"] == is_applied == (status == "applied")
+        assert outcome(user, poured.index).status == status
+
+
+@unmet("bug 1867")
+def test_a_branch_stands_at_its_time_though_only_publish_is_given_that():
+    with World(POND) as world:
+        start(world)
+        branch(world, until_time=3.0)
+        resume(world, None)
+        stands(world)
+        assert world.job.step == 30

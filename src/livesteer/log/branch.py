@@ -93,23 +93,24 @@ class Past(NamedTuple):
     def inherited(self, wish: Wish) -> set[int]:
         """The entries that the branch may come to by its end. The ranks give up those that they don't reach.
 
-        After a change, the log's model times say nothing of the step at which a branch will end.
+        The log doesn't say which step first reaches that end, so it may be the first beyond it that has an entry.
+        After a change, the log's model times say nothing of that step at all.
         """
         if wish.takes_over:
             return set(range(1, len(self.commands) + 1))
-        is_changed = wish.skip or wish.changes or self.state.control.changes
-        return self.due_by(Wish() if is_changed and wish.until_time is not None else wish)
+        steps = self.steps()
+        if wish.until_time is not None and (wish.skip or wish.changes or self.state.control.changes):
+            return set(steps)
+        beyond = min([step for step, time in steps.values() if wish.is_beyond(step, time)], default=math.inf)
+        last = wish.until_step if wish.until_step in [step for step, _ in steps.values()] else beyond
+        late = {it for it in steps if wish.is_beyond(self.commands[it - 1].at_step or 0, None)}  # additions
+        return {index for index, (step, _) in steps.items() if step <= last} - late
 
-    def due_by(self, wish: Wish) -> set[int]:
-        """The entries that have applied by that end, or are additions that are due by then.
-
-        The log doesn't say which step first reached a time. So this has those of the first step that is beyond it.
-        """
+    def steps(self) -> dict[int, tuple[int, float | None]]:
+        """The step and time at which each entry has run, or at which an addition is due. Skipped ones are left out."""
         ran = {it: self.as_run(it) for it in range(1, len(self.commands) + 1) if it not in self.state.control.skipped}
         steps = {index: (it.step or 0, it.time) for index, it in ran.items() if it}
-        steps = {it: (self.commands[it - 1].at_step or 0, None) for it in self.state.control.added if it in ran} | steps
-        beyond = min([step for step, time in steps.values() if wish.is_beyond(step, time)], default=math.inf)
-        return {index for index, (step, _) in steps.items() if step < beyond + (wish.until_time is not None)}
+        return {it: (self.commands[it - 1].at_step or 0, None) for it in self.state.control.added if it in ran} | steps
 
     def last(self, wish: Wish) -> int:
         """The entry after which the log is cut. A checkpoint may have passed some that did nothing before the end."""
@@ -140,7 +141,9 @@ def check(past: Past, wish: Wish) -> None:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
     if late := [it.at_step for it in wish.additions if wish.is_beyond(it.at_step or 0, None)]:
         raise BadRequest(f"an addition is for step {late[0]}, and the branch ends at step {wish.until_step}")
-    due = past.inherited(wish) if wish.takes_over else past.due_by(wish)
+    due = (
+        past.inherited(wish) if wish.takes_over else {it for it, at in past.steps().items() if not wish.is_beyond(*at)}
+    )
     inherited = [it for it in sorted(due - skipped) if _is_monitor(past.commands[it - 1])]
     names = {past.commands[it - 1].args["name"]: it for it in inherited[::-1] if _may_apply(past.as_run(it))}
     for name in [it.args["name"] for it in wish.additions if _is_monitor(it)]:

@@ -109,6 +109,10 @@ class Repeats:
         return saved.action or saved.revised or saved.index not in self._unsure
 
     def is_firm(self, saved: Outcome) -> bool:
+        end = self._branching
+        is_beyond_end = end.until_step is not None and (saved.step or 0) > end.until_step
+        if is_beyond_end and saved.index <= end.inherited and saved.status != "skipped":  # The branch may give it up.
+            return False
         is_decided = self._branching.has_decided(saved) and saved.index not in self._revise
         return self.binds(saved) and (is_decided or not self.may_revise(saved.index))
 
