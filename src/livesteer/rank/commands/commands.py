@@ -864,6 +864,7 @@ class Commands:
 
     def _stand_at_end(self) -> None:
         """A branch gives up what it has inherited from later steps. It stands unless it has been further before."""
+        self.ledger.batches += 1  # Otherwise a rank's next ballot could still say what it had applied before.
         self._outcomes.start_timing()
         while self._repeats.steps and self.ledger.applied < self._branching.inherited:
             self._apply_entry()
