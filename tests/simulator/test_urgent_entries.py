@@ -8,6 +8,7 @@ import pytest
 
 from livesteer import Param
 from livesteer.budget.rhythm import Rhythm
+from tests.races.support import answered
 from tests.simulator.toy import MODULUS, Toy
 from tests.simulator.world import Shape, World
 from tests.support import unmet
@@ -38,11 +39,12 @@ def resting(monkeypatch, request):
     """Starts a world whose ranks steer only at every `CADENCE` steps."""
     settle = Rhythm.settle
 
-    def start(span_steps=0, command_steps=1, **shape):
+    def start(span_steps=0, command_steps=1, cadence=CADENCE, fetch_gap_s=0.0, **shape):
         def settle_slowly(rhythm, *arguments):
             settle(rhythm, *arguments)
             rhythm.regular, rhythm.span_steps, rhythm.skipped_steps = False, span_steps, 0
-            rhythm.cadence = CADENCE if rhythm.step_s < 0.1 else 1
+            rhythm.cadence = cadence if rhythm.step_s < 0.1 else 1
+            rhythm.fetch_steps = int(fetch_gap_s / (rhythm.step_s or 1)) + 1
             rhythm.command_steps = min(rhythm.cadence, command_steps)
 
         monkeypatch.setattr(Rhythm, "settle", settle_slowly)
@@ -90,3 +92,12 @@ def test_rests_end_when_the_steps_of_a_solver_with_no_reduction_grow_longer(rest
     user.call(lambda run: run["knobs"].set(gain=2.0, timeout=60))
     world.run(15)
     assert world.job.ranks[0].shown_at.get(2.0, first + 100) - first <= 7
+
+
+@pytest.mark.parametrize("reduces", [True, False])
+def test_a_query_does_not_wait_for_a_count_of_steps_that_have_grown_longer(resting, reduces):
+    world, user = resting(cadence=1, fetch_gap_s=0.6, reduces=reduces)
+    answered(world, user.ask("sum"))
+    world.job.step_s = 1.0
+    asked = answered(world, user.ask("sum", timeout_s=20))
+    assert asked.reply and asked.finished - asked.began < 2.5

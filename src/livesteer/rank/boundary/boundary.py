@@ -158,8 +158,9 @@ class Boundary:
         self._voted = True
         if voter.eventful or self._may_fall_due or self._commanding:
             self._decide()
-        elif voter.asked and are_answers_due(self._situation, self._rhythm):
-            self._situation.due.answers = True
+        elif voter.asked:
+            self._situation.now_s = self.accounts.now_s
+            self._situation.due.answers |= are_answers_due(self._situation, self._rhythm)
         if not self._situation.is_chosen:  # Within `end_step`, the solver can't ask whether anything is looking.
             self._look()
         sensor.add_quick(sensor.left_at)
@@ -519,7 +520,7 @@ class Boundary:
         situation.frontier = self._voter.ballot.frontier
         situation.cancelling = situation.unfinished > 1 and self._ledger.holds_cancellation(situation.frontier)
         situation.firing = self._rhythm.command_steps > 1 and self._ledger.holds_firing(situation.frontier)
-        situation.asked = self._voter.asked
+        situation.asked, situation.now_s = self._voter.asked, self.accounts.now_s
         situation.unframed_commands = self._commands.changes != self.presenter.changes_shown
         return situation
 

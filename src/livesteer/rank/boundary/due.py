@@ -43,11 +43,19 @@ class Situation(Struct, gc=False):
     framed_at: int = 0
     answered_at: int = 0
     commanded_at: int = 0
+    # The seconds that the ranks have counted together, and had counted at the last answers.
+    now_s: float = 0.0
+    answered_s: float = 0.0
 
 
 def are_answers_due(situation: Situation, rhythm: Rhythm) -> bool:
     """All of `decide` that is needed while there are only questions."""
-    return situation.steps - situation.answered_at + 1 >= rhythm.fetch_steps
+    return situation.steps - situation.answered_at + 1 >= rhythm.fetch_steps or are_answers_late(situation, rhythm)
+
+
+def are_answers_late(situation: Situation, rhythm: Rhythm) -> bool:
+    """The rhythm counts steps, and takes a few periods to follow ones that have grown much longer."""
+    return situation.now_s - situation.answered_s > 2 * rhythm.fetch_steps * rhythm.step_s
 
 
 def is_frame_due(situation: Situation, rhythm: Rhythm) -> bool:

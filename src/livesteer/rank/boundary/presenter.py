@@ -275,7 +275,7 @@ class Presenter:
     def _answer(self, step: int, time: float) -> None:
         batches = self._voter.take_batches()
         self._situation.due.answers = self._voter.asked  # A later ballot may have come before this `publish`.
-        self._situation.answered_at = self._situation.steps
+        self._situation.answered_at, self._situation.answered_s = self._situation.steps, self._accounts.now_s
         began_s = clock.now_s()
         self._bindings.update_objects()
         self._publisher.fetching_s = clock.now_s() - began_s
