@@ -43,4 +43,4 @@ Fields on a device were first fetched for their sketch. A test showed that this 
 
 ## What is left
 
-An input that acts only after the first step is not seen. A note of every later step would see it, but would add work to every step.
+[An input that acts only after the first step](bugs/bug-1868-input-that-acts-later.md) is not seen. A missing note and a field on a device used to pass, and [are now refused](bugs/bug-1862-failed-comparison-counts-as-a-match.md).

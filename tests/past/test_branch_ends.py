@@ -246,3 +246,23 @@ def test_a_branch_stands_at_its_time_though_only_publish_is_given_that():
         resume(world, None)
         stands(world)
         assert world.job.step == 30
+
+
+def test_a_branch_goes_on_once_its_gateway_is_back_and_stops_waiting_at_sigterm(monkeypatch):
+    with World(POND) as world:
+        first = do(start(world), "record", "quay", *DEPTH).step
+        branch(world, until_step=first + 300)
+        user = resume(world, None)
+        for last in (first + 20, first + 100):
+            reach(world, last)
+            assert read(user).steps[: last - first - 10].tolist() == list(range(first, last - 10))
+            world.kill("gateway0")
+            held_at = world.job.step + 8
+            world.run(20)
+            assert world.job.step <= held_at
+            if last < first + 100:
+                world.start("gateway0")
+        with monkeypatch.context() as signalled:
+            signalled.setattr("livesteer._native.take_sigterm", lambda: True)
+            world.run(3)
+        world.until(lambda: world.job.step > first + 310, "the branch still waits, or stands at its end", 30)
