@@ -55,7 +55,7 @@ Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-set
 - `# h cfs` above a comma-separated file is passed over, so its units are ignored. A Dataset with `crs="unknown"` is refused.
 - On uneven ranks, a lone 4 by 4 track on a still unstructured mesh was stopped as too dear.
 - After `history()` had shown a schedule's action, a track lacked it in 3 of 25 reads. There was no control.
-- A snapshot that keeps inode numbers would not count as a copy, and a copy of a copy may be compared with the wrong original.
+- A snapshot that keeps inode numbers is noticed [only by the witness](witness.md), and a copy of a copy may be compared with the wrong original.
 - `overload/test_overload.py::test_a_runaway_client_starves_nobody` failed once in a full run on a crowded machine, where a patient client was refused. With three copies on four cores it failed 1 of 12 times, and 2 of 12 at f1502234. Alone on four cores it passed 4 of 4 on each. The cause was not traced.
 
 ## Never run

@@ -125,6 +125,8 @@ The price is one `adopt` for an old folder that was honestly moved, as for a new
 
 ## What no file can show
 
+[A witness outside the folder](witness.md) has since narrowed the first four of these, and the sixth. The fifth is [fixed](bugs/bug-1808-level-copy-lacks-the-homes-records.md).
+
 - An older copy that is put in the home's place looks like the home.
 - A home that was out of reach during `adopt` or a restore doesn't know of it.
 - Two copies from before the first start may both begin the run, if neither can read the folder that `init` wrote, unless `init` ran on that host.

@@ -16,3 +16,5 @@ If none was, no fix is possible: the gateway's folder, log and messages are the 
 **Cost.** None.
 
 Where the gateway's copy can be read, the failure of `token revoke` now names it as [the log's home](../one-home.md). See the last test in `tests/launch/test_home.py`.
+
+Since 0.4.0, a gateway that starts also reads [the revocations in the user's state folder](../witness.md). So the proof, and the expected failure, now hold only for a machine that shares neither folder.
