@@ -89,7 +89,7 @@ class Vertices:
         self.ranks = Ranks(declare, 2)
 
     def take_integral(self):
-        total = sum([np.trapezoid(np.trapezoid(it, dx=10), dx=10) for it in self.arrays])
+        total = sum([np.pad([10] * 7, 1, constant_values=5) @ it @ [5, *[10] * 5, 5] for it in self.arrays])
         for it in self.arrays:
             it[...] = 0
         return total
