@@ -286,7 +286,7 @@ def test_a_resume_goes_past_the_stop_that_ended_the_run(tmp_path):
 
 def test_a_scalar_that_grows_has_no_value_until_it_shrinks_and_the_run_goes_on(tmp_path):
     model = "tests.bmi.models:Growing"
-    with steered(tmp_path, model, "zoo") as run:
+    with steered(tmp_path, model, tmp_path / "zoo") as run:
         run["inputs"].set(rain=6).wait()
         wait_until(lambda: run["outputs"].values().value == {"total": None})
         wait_until(lambda: any("total is not shown: it had one value" in it for it in run.status().problems))
