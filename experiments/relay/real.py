@@ -70,7 +70,7 @@ async def _role(name: str, cluster: Cluster, folder: Path) -> None:
     if name == "gateway":
         role = Gateway(cluster, 0, await open_log(cluster, folder, 0), folder)
     else:
-        role = Station(cluster, 0) if name == "station" else Agent(cluster, name.replace("agent", "node"))
+        role = Station(cluster, 0) if name == "station" else Agent(cluster, name.replace("agent", "node"), folder)
     await role.start()
     if name == "gateway":
         await Front(role, folder, cluster.gateways[0].public).start()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from livesteer.budget.monitors import MonitorsPace
 from livesteer.client.past import Series
 from livesteer.past import series as reading
 from livesteer.past.store import path_of
+from livesteer.tracks.spill import Spill
 from livesteer.wire import api
 from tests.simulator.toy import PATCHES
 from tests.simulator.world import World
@@ -101,7 +103,10 @@ def test_the_nodes_make_good_what_an_outage_above_them_has_lost(names):
 
 @pytest.mark.parametrize("names", [["agent0"], ["agent1"], ["gateway0"]])
 def test_steps_that_nobody_has_kept_are_exact_gaps_and_count_as_missed(names, monkeypatch):
-    monkeypatch.setattr(backlog, "KEPT_S", 2.0)
+    """The nodes' disk is full, and their memory has room for about two seconds."""
+    monkeypatch.setattr(backlog, "KEPT_BYTES", 40_000)
+    monkeypatch.setattr(backlog, "UNSAVED_BYTES_MAX", 40_000)
+    monkeypatch.setattr(Spill, "prepare", Mock(side_effect=OSError("the disk is full")))
     with World(SHAPE) as world:
         user = start(world)
         first = do(user, "record", "quay", *PROBE).step

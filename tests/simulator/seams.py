@@ -184,6 +184,8 @@ def installed(world: World) -> Iterator[None]:
         patch("livesteer.agent.agent.Listener", _NoListener),
         patch.multiple("livesteer.agent.portions", _PORTION_BYTES=100, WHOLE_BYTES_MAX=400),  # for toy answers
         patch("livesteer.past.peers.DiskThread", _Disk),
+        patch("livesteer.agent.keeper.DiskThread", _Disk),
+        patch("livesteer.tracks.spill.FREE_BYTES_MIN", 0),
         patch.multiple("livesteer.past.store", FREE_BYTES_MIN=0, SEGMENT_TURNS_MAX=25),
         watch(Store, "__init__", after=lambda store, _: world.scheduler.running.on_death.append(store.close)),
         _answer_costs(world),

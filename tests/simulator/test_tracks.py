@@ -15,7 +15,6 @@ import pytest
 
 import livesteer
 from livesteer import BadRequest, Incomplete, Overloaded
-from livesteer.gateway import track_store
 from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
 from livesteer.rank.monitors import tracks as rank_tracks
@@ -307,7 +306,6 @@ def test_a_checkpoint_on_one_rank_keeps_a_track():
 
 def test_gateways_keep_what_the_ranks_have_let_go_or_lost(monkeypatch):
     monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
-    monkeypatch.setattr(track_store, "COPIES_MAX", 4)
     with World(Shape(toy=Sea, gateways=3)) as world:
         user = begin(world)
         world.run(8.0)
@@ -323,8 +321,8 @@ def test_gateways_keep_what_the_ranks_have_let_go_or_lost(monkeypatch):
             read(user, "arrival")
         kept = read(user, "arrival", last_kept=True)
         check(kept, range(kept.step + 1, user.call(lambda run: run.status()).step + 1))
-        with pytest.raises(livesteer.Unavailable):  # It was the oldest of five copies.
-            read(user, "peak", last_kept=True)
+        oldest = read(user, "peak", last_kept=True)
+        check(oldest, range(oldest.step + 1, user.call(lambda run: run.status()).step + 1))
 
 
 def test_a_copy_from_steps_that_a_resume_has_undone_is_not_served():

@@ -284,7 +284,7 @@ class World(contextlib.ExitStack):
     async def _start_role(self, name: str, process: Process, cluster: Cluster) -> None:
         number = int(name.lstrip("abcdefghijklmnopqrstuvwxyz"))
         if name.startswith("agent"):
-            role = Agent(cluster, process.host)
+            role = Agent(cluster, process.host, self.folder)
         elif name.startswith("station"):
             role = Station(cluster, number)
         else:

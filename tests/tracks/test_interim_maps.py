@@ -146,14 +146,12 @@ def test_a_lost_map_is_never_passed_off_as_the_one_before(keeping):
         assert [step_of(user, at_step=lost + it) for it in (-10, 10)] == [lost - 10, lost + 10]
 
 
-def test_the_oldest_maps_make_way_on_nodes_and_in_the_store(monkeypatch):
+def test_the_oldest_maps_make_way_in_the_store(monkeypatch):
     monkeypatch.setattr(track_store, "STORED_MAX", 6)
-    monkeypatch.setattr(interim, "WAITING_MAX", 3)
     with World(Shape(toy=Sea)) as world:
         user, first = begin(world, keep_every=10)
         world.kill("gateway0")
         reach(world, first + 100)
-        assert len({it.name for it in waiting(world)}) == 3
         world.start("gateway0")
         reach(world, first + 200)
         assert step_of(user, at_step=first + 170) == (first + 170) // 10 * 10

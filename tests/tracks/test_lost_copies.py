@@ -14,7 +14,7 @@ from livesteer.gateway.past.run_position import RunPosition
 from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks
 from livesteer.rank.monitors import tracks as rank_tracks
-from livesteer.tracks import finals, shares, windows
+from livesteer.tracks import shares, windows
 from tests.past.ponds import end, leave_only_gateways, reach
 from tests.simulator.world import Shape, World
 from tests.support.simulator.tracks import Sea, begin, check, define, read
@@ -25,7 +25,8 @@ async def refuse(*_):
 
 
 def left_on_nodes(world):
-    return [it for node in world.cluster.nodes for it in world.cluster.node_dir(node).glob("final-*")]
+    """In shared memory, or on the disk."""
+    return list(world.folder.rglob("final-*"))
 
 
 @pytest.mark.parametrize("ranks", [None, 3, 7])
@@ -201,17 +202,6 @@ def test_a_final_map_outlasts_the_end_of_its_ranks_while_their_agent_is_stopped(
         world.start("agent1")
         world.run(5)
         check(read(user, "peak"))
-
-
-def test_a_node_keeps_only_so_many_final_maps_that_nobody_stores(monkeypatch):
-    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
-    monkeypatch.setattr(finals, "KEPT_MAX", 2)
-    with World(Shape(toy=Sea)) as world, patch.object(TrackStore, "write", refuse):
-        user = begin(world, names := ["peak", "low", "wet", "arrival"])
-        for name in names:
-            user.call(lambda run, name=name: run.forget(name))
-            world.run(0.5)
-        assert len(left_on_nodes(world)) == 2 * len(world.job.ranks)
 
 
 def test_a_final_map_outlasts_the_copies_of_many_starts_that_are_given_up(monkeypatch):

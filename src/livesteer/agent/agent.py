@@ -6,8 +6,10 @@ import asyncio
 import contextlib
 import logging
 import math
+import sys
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from livesteer.agent.answers import Answerer, Later
@@ -15,6 +17,7 @@ from livesteer.agent.backlog import Backlog
 from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.fast_path import FastPath
 from livesteer.agent.frames import NodeFrames
+from livesteer.agent.keeper import Keeper
 from livesteer.agent.listener import Listener
 from livesteer.agent.meter import Meter
 from livesteer.agent.persistent import NodePersistent
@@ -22,12 +25,13 @@ from livesteer.agent.processes import count_running
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
 from livesteer.agent.slow_views import SlowViews
+from livesteer.agent.spool import Parts
 from livesteer.agent.staging import Stager
-from livesteer.agent.tracks import offer_finals, read_band
+from livesteer.agent.tracks import offer_finals, read_band, tell_newest
 from livesteer.agent.wariness import Wariness
 from livesteer.budget.chime import Chime
 from livesteer.frames import board, control, life
-from livesteer.frames.folder import NodeFolder, sweep
+from livesteer.frames.folder import UNSAVED, NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.topology import leave_for_ranks
 from livesteer.model import bits
@@ -35,6 +39,7 @@ from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
 from livesteer.model.lags import SLOW_S
 from livesteer.tracks import finals, snapshot
+from livesteer.tracks.spill import Spill
 from livesteer.tree import details
 from livesteer.tree.fanout import send_up
 from livesteer.tree.uplink import Uplink
@@ -56,7 +61,7 @@ logger = logging.getLogger(__name__)
 class Agent:
     """One node's steering process. It owns the node's parts, and passes messages between them and the station."""
 
-    def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
+    def __init__(self, cluster: Cluster, node: str, run_folder: Path, listen: str | None = None) -> None:
         self.cluster = cluster
         self.node = node
         self.listen = listen
@@ -67,6 +72,9 @@ class Agent:
         self._budget = 0.0
         self._wariness = Wariness(lambda: self._ranks.state().step_s)
         self._backlog = Backlog()
+        self._spill = Spill(cluster.node_dir(node), run_folder, cluster.run_id)
+        self._recalls: dict[int, asyncio.Task[None]] = {}  # By gateway. These wait for the disk.
+        self._saved_attempt = 0  # The gateways lack nothing of this one, which has ended.
         self._offered = tree.Offers([])
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
         self._noted_at = -math.inf
@@ -80,6 +88,9 @@ class Agent:
         sweep(cluster.shm_dir, cluster.run_id)
         self.folder = NodeFolder(cluster.node_dir(self.node))
         self.folder.sign("agent")
+        (self.folder.path / UNSAVED).unlink(missing_ok=True)
+        self._keeper = Keeper(self._spill, self._backlog)
+        await self._keeper.start()
         self._box = Mailbox(self.folder.path)
         self.frames = NodeFrames(self.folder.path)
         self._ranks = NodeRanks(self.folder.path, len(cluster.gateways))
@@ -93,6 +104,7 @@ class Agent:
         self.answerer.services[details.PATH] = self._details
         self.answerer.services[snapshot.READ] = partial(self._serve_tracks, read_band)
         self.answerer.services[finals.OFFERS] = partial(self._serve_tracks, offer_finals)
+        self.answerer.services[finals.NEWEST] = partial(self._serve_tracks, tell_newest)
         # The simulation's own views need not be safe in threads.
         self._own_views = SlowViews(self.answerer, self.meter, threads=1)
         self._slow_builtin_views = SlowViews(self.answerer, self.meter, _SLOW_THREADS)
@@ -120,6 +132,10 @@ class Agent:
         self._timer = self._loop.call_soon(self._tick)
 
     async def close(self) -> None:
+        deadline = self._loop.time() + self.cluster.heartbeat_s  # A gateway's last word may be on its way.
+        while self._holds_the_end and self._uplink.link and self._loop.time() < deadline:
+            await asyncio.sleep(self.cluster.heartbeat_s / 20)
+        holds_the_end = self._holds_the_end
         self._timer.cancel()
         self._uplink.close()
         self._loop.remove_reader(self.folder.doorbell)
@@ -128,7 +144,24 @@ class Agent:
         self._bulk.close()
         self._box.close()
         self._ranks.close()
+        await self._keeper.close()
+        if holds_the_end or finals.all_shares(self.folder.path):
+            with contextlib.suppress(OSError):
+                (self.folder.path / UNSAVED).touch()
         self.folder.leave()
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether the node's ranks have closed."""
+        return bool(self.frames.readers and self.frames.least(control.ENDED))
+
+    @property
+    def _holds_the_end(self) -> bool:
+        """Whether the gateways may lack the last rows or maps of a run that has ended."""
+        attempt = self.frames.attempt
+        if not self.has_ended or self._saved_attempt >= attempt:
+            return False
+        return not self._backlog.is_stored(attempt) or any(self.folder.path.glob(f"track-{attempt}-*"))
 
     @property
     def catalogue(self) -> Catalogue:
@@ -157,14 +190,14 @@ class Agent:
 
     def _offer(self) -> None:
         attempt = self.frames.attempt
-        is_holder = any([it < attempt for it in finals.attempts_in(self.folder.path)])
+        is_holder = any([it < attempt for it in finals.attempts_in(self._spill.folders)])
         holders = bits.pack(is_holder and 1 << self.cluster.nodes.index(self.node))
         if (offers := tree.Offers(self._backlog.offers(attempt), holders)) != self._offered:
             self._offered = offers
             self._uplink.send(offers)
 
     def _serve_tracks(self, service: Callable[..., Any], ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
-        value, ranks = service(self.folder.path, self.frames, ask, args)
+        value, ranks = service(self._spill, self.frames, ask, args)
         if ask.beyond and self._offered.holders:
             ranks = bits.pack(bits.unpack(ranks) | bits.unpack(self._offered.holders) << ask.beyond)
             self._offer()
@@ -189,6 +222,7 @@ class Agent:
         self._listener = Listener(self.folder.path, self._fast_path.hear, self._take_file)
         self._box.reopen(self.folder.path)
         self._stager.forget()
+        self._spill.mark()
         self._wanted = None
         logger.warning("%s had been removed, as by systemd's RemoveIPC, and has been made again", self.folder.path)
 
@@ -228,6 +262,7 @@ class Agent:
             if frames.readers and not self.meter.free:
                 self.meter.place(frames.readers)
         self._reporter.watch(now, self._bulk.problem)
+        self._keeper.tend()
         if is_due or self._offered.offers or self._offered.holders:  # It lists folders, and a new attempt calls it too.
             self._offer()
 
@@ -265,6 +300,7 @@ class Agent:
         for message in answers:
             if message.serial == tree.TURN:
                 self._backlog.keep(message, frames.readers[0].ints[control.SIZE])
+                self._keeper.tend()
         # Where looks come between all boundaries that answer, they must not leave those to Python. Elsewhere such a
         # look means that queries are rare, and Python's reports then keep the gateways' idea of the step fresher.
         state = ranks.state()
@@ -320,6 +356,8 @@ class Agent:
     def _receive(self, link: Link, message: Any) -> None:
         if type(message) is tree.Batch:
             return self._take_batch(link, message)
+        if type(message) is tree.Stored:
+            return self._note_stored(message)
         self._fast_path.await_look()
         if isinstance(message, tree.Entries):
             self._take_entries(message)
@@ -348,8 +386,26 @@ class Agent:
             self.frames.outlive(message.attempt)
             self._offer()
 
+    def _note_stored(self, stored: tree.Stored) -> None:
+        self._saved_attempt = max(self._saved_attempt, stored.ended)
+        self._backlog.note_stored(stored.turns | {stored.ended: sys.maxsize})
+
     def _recall(self, link: Link, recall: tree.Recall) -> None:
-        for message in self._backlog.recall(recall, self.frames.attempt, self.frames.ranks):
+        if not self._backlog.is_on_disk(recall):
+            self._send_again(link, recall, {})
+        elif recall.gateway not in self._recalls:  # A gateway asks again if it gets nothing.
+            self._recalls[recall.gateway] = asyncio.ensure_future(self._recall_from_disk(link, recall))
+
+    async def _recall_from_disk(self, link: Link, recall: tree.Recall) -> None:
+        try:
+            self._send_again(link, recall, await self._keeper.read(recall))
+        except OSError as error:
+            logger.warning("the records that wait on this node's disk can't be read: %s", error)
+        finally:
+            del self._recalls[recall.gateway]
+
+    def _send_again(self, link: Link, recall: tree.Recall, from_disk: dict[int, Parts]) -> None:
+        for message in self._backlog.recall(recall, self.frames.attempt, self.frames.ranks, from_disk):
             link.post(message)
         link.flush()
         self.meter.charge_reports()

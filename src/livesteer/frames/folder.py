@@ -1,7 +1,8 @@
 """A node's private folder in shared memory. Whoever leaves last removes it.
 
 But ranks leave it to an agent that has been killed, which will want their last step when it is started again.
-And nobody who leaves removes it while it holds a track's final map that no gateway has stored (tracks/finals.py).
+And nobody who leaves removes it while it holds a track's final map that no gateway has stored (tracks/finals.py), or
+the end of a run that none has heard of.
 """
 
 from __future__ import annotations
@@ -19,6 +20,7 @@ from livesteer.model.release import VERSION, Release
 AGENTS_SOCKET = "timers"  # there from an agent's start until it ends in good order
 AGENTS_LOCK = "agent.lock"  # held for as long as an agent lives
 FINAL_PREFIX = "final-"  # of a rank's share of such a map
+UNSAVED = "unsaved"  # An agent leaves this for the next, if the folder holds results that the gateways lack.
 LOCAL_PREFIX = "livesteer-local-"  # of the folder that a local run keeps its nodes' folders in
 NEWCOMER = b"+"  # on the doorbell, from a rank that the agent has yet to find; native/fast_path.c repeats it
 _ABANDONED_S = 10.0
@@ -53,7 +55,7 @@ class NodeFolder:
     def leave(self) -> None:
         os.close(self.doorbell)
         os.close(self._fd)
-        if not (self.path / AGENTS_SOCKET).exists() and not any(self.path.glob(f"{FINAL_PREFIX}*")):
+        if not any([any(self.path.glob(it)) for it in (AGENTS_SOCKET, UNSAVED, f"{FINAL_PREFIX}*")]):
             _remove_if_unused(self.path)
 
 

@@ -78,6 +78,7 @@ class Gateway:
         self._settings = tree.Settings(0, None)
         self._log_unread = log.is_unread
         self._saved_attempt = 0  # The nodes were told that they hold nothing more of this one.
+        self._stored = tree.Stored({})  # The nodes were last told this.
         self._histories = asyncio.Semaphore(2)  # Each history loads megabytes before its front can count them.
 
     async def start(self) -> None:
@@ -107,10 +108,12 @@ class Gateway:
         self._own_feed = OwnFeed(self._feed, self._step_batcher.take_along)
         self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder, self._ask_nodes)
         self.past.copies.seed = self.seed
+        self.past.on_tended = self._tell_stored
         self._track_store = TrackStore(self.index, self.past)
         self.tracks = Tracks(self.index, self.run_state, self.queries, self.tallies, self._track_store)
         self._kept_maps = KeptMaps(self.run_state, self.past, self.tracks, self._track_store)
         self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self._track_store)
+        self.run_state.maps_refusal = self._track_copies.refusal
         self.services[tree.Who] = self.presence.serve
         self.services[tree.Unsaved] = self._tell_unsaved
         self.services[tree.Trade] = self._trade
@@ -125,6 +128,7 @@ class Gateway:
 
     async def close(self) -> None:
         await self._track_copies.close()
+        self._tell_stored()
         await self.past.close()
         self.children.close()
         self.subscriptions.shut()
@@ -210,7 +214,16 @@ class Gateway:
         elif not run_state.vitals.ended:
             is_awaited = self.log.sealed and run_state.monitors.revision and self._saved_attempt < self.log.attempt
             unsaved = {"the tracks and records": "the nodes have not been heard"} if is_awaited else {}
+        self._tell_stored()
         link.send(tree.Unsaved(unsaved))
+
+    def _tell_stored(self) -> None:
+        run_state = self.run_state
+        is_saved = run_state.monitors.revision and run_state.vitals.ended and run_state.is_whole and not self.unsaved()
+        if (stored := tree.Stored(self.past.shared(), run_state.attempt if is_saved else 0)) != self._stored:
+            self._stored = stored
+            for child in self.children.by_name.values():
+                self._step_batcher.take_along(child.link, stored)
 
     def budget(self) -> float:
         if (self.log.is_unread or self.log.refusal) and self.run_state.allowance.period:
@@ -257,6 +270,7 @@ class Gateway:
             self.tallies.renew(renewed)
         self._run_state_changed()
         self.recorder.roster_changed()
+        self._stored = tree.Stored({})  # A new agent has heard nothing.
         self.past.collector.roster_changed(bool(renewed))
         self.past.follow()
         self._track_copies.follow()

@@ -174,9 +174,8 @@ class KeptMaps:
         if not run_state.heard:
             return Reach(reach.attempt, STEP_MAX, TIME_MAX)
         if has_maps(track.command.args):
-            key = run_state.attempt, track.index
-            step = max([it.step or -1 for it in await self._tracks.offers([]) if it.key[:2] == key], default=-1)
-            await self._tracks.until(lambda: (run_state.attempt, run_state.step) >= (key[0], step), deadline)
+            due = run_state.attempt, await self._tracks.newest_due(track.index)
+            await self._tracks.until(lambda: (run_state.attempt, run_state.step) >= due, deadline)
         return await self._past.reach()
 
     async def _last(self, caller: Caller, query: api.Query, track: Placed, deadline: float) -> Sheet | None:

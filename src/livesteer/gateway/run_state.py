@@ -56,6 +56,7 @@ class RunState:
         self.specs: dict[str, ObjectSpec] = {}  # They are listed by their objects' names.
         self.keys: dict[str, str] = {}  # Each object's name maps to its query key.
         self.disputed: set[str] = set()
+        self.maps_refusal = lambda: ""  # why final maps wait that the store has refused, if any do
         self.budget = lambda: cluster.budget  # as it has been set. The ranks take a new one up a few steps later.
         self.timed_views: dict[bytes, float] = {}  # A rank takes so long for each view that is about to be recorded.
         self.monitors = Monitors()  # This is the ranks' list, as of `applied`. It is replaced at each change.

@@ -86,6 +86,10 @@ class TrackCopies:
             return {"the forgotten tracks": self._trouble}  # The nodes have yet to say whether they hold any.
         return {f"the track {it.name!r}": self._trouble or _OUT_OF_REACH for it in self._left_earlier()} | unsaved
 
+    def refusal(self) -> str:
+        has_waiting = self._left() or any([is_final for _, _, is_final in self._troubles])
+        return self._store.refusal if has_waiting else ""
+
     def _left(self) -> list[Monitor]:
         return [it.order for it in self._store.offered if it.attempt == self._run_state.attempt]
 

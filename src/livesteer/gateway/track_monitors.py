@@ -11,7 +11,7 @@ from livesteer.gateway.run_state import RunState
 from livesteer.model import cover, crs, params
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import DEFINE, TRACK, Command
-from livesteer.model.errors import BadRequest
+from livesteer.model.errors import BadRequest, Overloaded
 from livesteer.model.expressions import float32_mark, resolve
 from livesteer.model.monitors import Monitor
 from livesteer.model.spec import ObjectSpec
@@ -63,6 +63,8 @@ def make(run_state: RunState, call: api.Call) -> Command:
     command = Command("", TRACK, args, cost_us=math.ceil(fixed_us + min(samples_us, timed_us)), units=units)
 
     monitors.check_name(run_state, command)
+    if refusal := run_state.maps_refusal():
+        raise Overloaded(f"forgotten tracks' maps are not stored yet, so no track can begin: {refusal}", 5.0)
     if samples + sum(map(windows.samples_in, others)) > windows.ALL_SAMPLES_MAX:
         raise BadRequest(f"a run's tracks may have {windows.ALL_SAMPLES_MAX:,} samples in all; forget one first")
     if command.cost_us > (room_us := monitors.room_us(run_state) - monitors.turns_us(run_state, command)):

@@ -41,9 +41,7 @@ from livesteer.wire import codec
 from livesteer.wire.api import Seen
 from livesteer.wire.past import Note, Parcel, Version
 
-COPIES_MAX = 64
-
-_ATTEMPTS_MAX = 4  # whose copies of one track are kept
+_ATTEMPTS_MAX = 4  # whose copies of one track are kept, beside its final maps
 _PART_TILES = 2048  # 8 MiB
 _WRITE_BYTES = 4 << 20
 _OVERSHOOT = 128  # Interim maps may pass their room by one part in so many of the store's limit.
@@ -70,6 +68,7 @@ class TrackStore:
     def __init__(self, gateway: int, past: Past) -> None:
         self._gateway, self._past, self._copies = gateway, past, past.copies
         self.offered: list[Offer] = []  # The nodes hold these final maps, and the store does not yet.
+        self.refusal = ""  # why the disk did not take the last copy
         self._measuring: tuple[Store | None, int] = None, 0  # Its maps are measured again at this `added_note_bytes`.
 
     @property
@@ -125,8 +124,9 @@ class TrackStore:
             newest = await self._past.newest_named(name)
             index = newest.index if newest and newest.kind == TRACK else None
         for _ in range(_TRIES):  # Another gateway may be replacing it.
-            heads = [it for it in await self._copies.read(_heads) if it.order.name == name and self._has_happened(it)]
-            if not (heads := [it for it in heads if index in (None, it.order.index)]):
+            heads = await self._copies.read(_heads if index is None else partial(_heads_of_track, index))
+            heads = [it for it in heads if it.order.name == name and self._has_happened(it)]
+            if not heads:
                 return await self._read_format_4(name, index)
             head = max(heads, key=lambda it: (it.order.index, it.attempt, it.account.step))
             if sheet := await self._load(head):
@@ -139,7 +139,7 @@ class TrackStore:
             return sheet
         heads = [
             it
-            for it in await self._copies.read(_heads)
+            for it in await self._copies.read(partial(_heads_of_track, sheet.order.index))
             if (it.order.index, it.order.step) == (sheet.order.index, sheet.order.step)
             and it.attempt < loss.attempt
             and self._past.run_position.shares_past(it.attempt, sheet.attempt, min(it.account.step, loss.step))
@@ -176,8 +176,21 @@ class TrackStore:
         await self._copies.here(self._make_room_for_maps)
 
     async def write(self, sheet: Sheet, version: Version) -> None:
-        await self._write({f"{sheet.order.index}.{sheet.attempt}": (sheet, version)})
-        await self._copies.here(_drop_old_copies)
+        try:
+            await self._write({f"{sheet.order.index}.{sheet.attempt}": (sheet, version)})
+        finally:
+            self.refusal = self._copies.problem
+        heads = await self._copies.here(partial(_heads_of_track, sheet.order.index))
+        kept = {it.key for it in _most_needed(heads)[:_ATTEMPTS_MAX]}
+        kept |= {it.key for it in heads if _is_final(it) and not any([self._continues(new, it) for new in heads])}
+        if unwanted := {it.key: it for it in heads if it.key not in kept}:
+            await self._copies.here(partial(_drop_copies, unwanted))
+
+    def _continues(self, later: _Head, copy: _Head) -> bool:
+        """Whether it is a later attempt's final map that has all of that copy's steps."""
+        shares_past = self._past.run_position.shares_past(copy.attempt, later.attempt, copy.account.step)
+        has_all = later.account.step >= copy.account.step and later.account.missed <= copy.account.missed
+        return _is_final(later) and later.attempt > copy.attempt and shares_past and has_all
 
     async def _write(self, copies: dict[str, tuple[Sheet, Version]]) -> None:
         """`copies` are listed by key. Small ones share their writes to the disks."""
@@ -254,8 +267,17 @@ def _heads(store: Store) -> list[_Head]:
     return _heads_named(store, store.filled_notes(SHEET))
 
 
+def _heads_of_track(index: int, store: Store) -> list[_Head]:
+    """The newest attempt's comes first."""
+    return sorted(_heads_named(store, store.filled_notes(f"{SHEET}{index}.")), key=lambda it: -it.attempt)
+
+
+def _is_final(copy: _Head) -> bool:
+    return copy.ended or copy.order.closed_step is not None
+
+
 def _heads_named(store: Store, names: Iterable[str]) -> list[_Head]:
-    return [replace(_decode_head(it.data), key=key_in(it.name)) for it in map(store.note, names) if it]
+    return [replace(_decode_head(it.data), key=key_in(it.name)) for it in map(store.note, names) if it and it.data]
 
 
 def _interim_versions(index: int, store: Store) -> dict[str, Version]:
@@ -310,12 +332,10 @@ def _drop_replaced_parts(heads: list[str], store: Store) -> None:
     _drop(store, [it for head in heads for it in parts_of(store, head) if versions[it] < versions[head]])
 
 
-def _drop_old_copies(store: Store) -> None:
-    versions, by_track = store.holdings().notes, dict[int, list[_Head]]()
-    for head in sorted(_heads(store), key=lambda it: (versions[_name_of(it.key, it.order)], it.key), reverse=True):
-        by_track.setdefault(head.order.index, []).append(head)
-    kept = {it.key for own in list(by_track.values())[:COPIES_MAX] for it in _most_needed(own)[:_ATTEMPTS_MAX]}
-    _drop_with_parts(store, [it for it in store.filled_notes(SHEET) if key_in(it) not in kept])
+def _drop_copies(unwanted: dict[str, _Head], store: Store) -> None:
+    """Unless another gateway has replaced them meanwhile."""
+    heads = _heads_named(store, [_name_of(key, it.order) for key, it in unwanted.items()])
+    _drop_with_parts(store, [_name_of(it.key, it.order) for it in heads if it == unwanted[it.key]])
 
 
 def _drop_old_maps(store: Store) -> int:

@@ -9,7 +9,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -143,16 +143,21 @@ class Tracks:
             if stored:
                 await self.offers(stored)
                 store.offered = [it for it in store.offered if it.key not in stored]
-            await self._store_interim([it for it in offers if it.step is not None])
+            page, lacking = [it for it in offers if it.step is not None], list[finals.Offer]()
+            while True:
+                lacking = await self._store_interim([*lacking, *page])
+                if len(page) < finals.PAGE_MAX:
+                    return
+                page = [it for it in await self.offers([], after=page[-1].key) if it.step is not None]
 
-    async def _store_interim(self, offers: list[finals.Offer]) -> None:
-        """The oldest steps go first, since ranks that run out of room drop those. Each batch is acked by itself.
+    async def _store_interim(self, offers: list[finals.Offer]) -> list[finals.Offer]:
+        """The oldest steps go first, and each batch is acked by itself. Returns the maps that may yet become whole.
 
         A map that lacks a share is given up once a later one is whole, since every rank has then passed its step.
         """
         newest = {it.key[:2]: it.key for it in offers if it.is_whole}
         settled = [it for it in offers if it.key <= newest.get(it.key[:2], ())]
-        self._backlog = sorted(settled, key=lambda it: (it.attempt, it.step))
+        self._backlog = sorted(settled, key=lambda it: finals.in_order(it.key))
         while self._backlog:
             sheets, keys, size = list[Sheet](), list[finals.Key](), 0
             for offer in self._backlog[:_BATCH_MAPS]:
@@ -162,8 +167,10 @@ class Tracks:
                 if (size := size + bytes_of(offer.order.args["shape"])) >= _BATCH_BYTES:
                     break
             await self._store.write_interim(sheets)
-            left = {it.key for it in await self.offers(keys)}.difference(keys)
-            self._backlog = [it for it in self._backlog if it.key in left]
+            page = [it.key for it in await self.offers(keys, after=keys[-1]) if it.step is not None]
+            left, is_last = set(page), len(page) < finals.PAGE_MAX
+            self._backlog = [it for it in self._backlog[len(keys) :] if it.key in left or not is_last]
+        return [it for it in offers if it.key > newest.get(it.key[:2], ())]
 
     async def _unless_stored(self, offer: finals.Offer) -> Sheet | None:
         """None if the nodes have let go of that interim map, since another gateway has stored it."""
@@ -175,14 +182,14 @@ class Tracks:
             raise
 
     def problem(self) -> str:
-        """It names a backlog of interim maps, well before the ranks run out of room for them."""
+        """It names a backlog of interim maps, well before the nodes run out of shared memory for them."""
         backlog = self._backlog
         size = sum([bytes_of(it.order.args["shape"]) // it.size for it in backlog][1:])
         if len(backlog) < interim.WAITING_MAX // 4 and size < interim.WAITING_BYTES_MAX // 4:
             return ""
         return (
-            f"{len(backlog)} kept maps from step {backlog[0].step} on wait on the nodes to be stored, and ranks that "
-            "run out of room drop the oldest; keep fewer maps, or give the gateway a faster disk with more room"
+            f"at least {len(backlog)} kept maps from step {backlog[0].step} on wait on the nodes to be stored, and new "
+            "ones are lost if the run's disk fills; keep fewer maps, or give the gateway a faster disk with more room"
         )
 
     async def _offered(self, offer: finals.Offer, reader: int, deadline: float) -> Sheet:
@@ -191,14 +198,20 @@ class Tracks:
             raise Unavailable(f"a node has not sent its share of the track {offer.order.name!r}")
         return await self._store.mended(sheet)
 
-    async def offers(self, stored: list[finals.Key]) -> list[finals.Offer]:
+    async def offers(self, stored: list[finals.Key], after: finals.Key = ()) -> list[finals.Offer]:
+        return await self._ask_all(finals.OFFERS, {"stored": stored, "after": after}) or []
+
+    async def newest_due(self, track: int) -> int:
+        """The last step at which a rank has left that track's interim map, or had no room for it. It may be -1."""
+        step = await self._ask_all(finals.NEWEST, {"attempt": self._run_state.attempt, "track": track})
+        return -1 if step is None else int(step)
+
+    async def _ask_all(self, view: str, args: dict[str, Any]) -> Any:
         run_state, beyond = self._run_state, self._run_state.everyone.bit_length()
-        offers, ranks = await self._tallies.ask_nodes(
-            run_state.attempt, finals.OFFERS, {"stored": stored}, _BAND_S, True, beyond
-        )
+        value, ranks = await self._tallies.ask_nodes(run_state.attempt, view, args, _BAND_S, True, beyond)
         if (run_state.heard | self.holders << beyond) & ~ranks:
             raise Unavailable("a node has not said which forgotten tracks it holds")
-        return offers or []
+        return value
 
     async def _newest(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         while True:

@@ -292,7 +292,7 @@ async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> Se
     from livesteer.frames.folder import AGENTS_LOCK, NodeFolder
     from livesteer.launch.pulse import keep_pulse
 
-    agent = Agent(cluster, role.node or "", role.listen)
+    agent = Agent(cluster, role.node or "", Path(role.folder), role.listen)
     folder = NodeFolder(cluster.node_dir(agent.node))
     stack.callback(folder.leave)
     _be_alone(role, folder.path / AGENTS_LOCK, stack)

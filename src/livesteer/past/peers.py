@@ -23,6 +23,7 @@ from msgspec import DecodeError
 from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.past.spans import Span
 from livesteer.past.store import STEP_MAX, DiskFull, Store, lacking, path_of, reading_store
 from livesteer.wire import codec, tree
 from livesteer.wire.link import Link
@@ -38,6 +39,11 @@ _TURN_BYTES = 1024  # what Python takes for one, beside its results
 _SILENCE_S = 5.0
 _STRAGGLER_S = 0.5  # A read waits this much longer for a gateway beyond the majority, unless that was late last time.
 _decoder = codec.decoder(Traded)
+
+
+def first_lacking(holdings: Holdings, attempt: int, turns: list[Span]) -> int:
+    """Of these turns. One that the store's limit has dropped is not lacking."""
+    return lacking(holdings, Holdings({attempt: turns})).turns.get(attempt, [(STEP_MAX, 0)])[0][0]
 
 
 class Peer:
@@ -189,6 +195,11 @@ class Copies:
         if not counts:
             await self.here(Store.begin_to_count)
         return []
+
+    def first_unshared(self, attempt: int, turns: list[Span]) -> int:
+        """Of these turns, the first that a majority of the gateways are not known to have on their disks."""
+        theirs = sorted([first_lacking(it.holdings, attempt, turns) for it in self._peers], reverse=True)
+        return min([first_lacking(self.holdings, attempt, turns), *theirs[: self._others_needed]])
 
     async def hand_to(self, index: int) -> None:
         """Returns once that gateway holds all that this one does."""

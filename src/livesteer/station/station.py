@@ -149,6 +149,9 @@ class Station:
         elif isinstance(message, tree.Read):
             for child in [it for it in self._children.current if it.heard]:
                 self._step_batcher.take_along(child.link, message)
+        elif isinstance(message, tree.Stored):
+            for child in self._children.by_name.values():
+                self._step_batcher.take_along(child.link, message)
         elif isinstance(message, tree.Entries):
             self._feed.take(link, message)
         elif isinstance(message, Rewind):

@@ -7,7 +7,6 @@ final map does (finals.py). Each account names the multiple before its step, whi
 
 from __future__ import annotations
 
-import contextlib
 import math
 from collections import deque
 from pathlib import Path
@@ -17,7 +16,7 @@ from livesteer.model.beats import intervals_in
 
 FOLDER = "maps"  # in a node's, with a folder for each map and a file there for each rank
 STORED_MAX = 1024  # A track's map replaces the one that is so many multiples older.
-WAITING_MAX, WAITING_BYTES_MAX = 2048, 256 << 20  # of one rank's shares that no gateway has stored yet
+WAITING_MAX, WAITING_BYTES_MAX = 2048, 256 << 20  # of one rank's shares in shared memory. Others go to the disk.
 
 
 def has_maps(args: dict[str, Any]) -> bool:
@@ -37,19 +36,19 @@ def multiple_before(args: dict[str, Any], first_step: int, first_time: float | N
 
 
 class Waiting:
-    """One rank's shares on its node, oldest first. Its agent removes them once they are stored."""
+    """One rank's shares in shared memory, oldest first. Its agent removes them once they are stored, or on disk."""
 
     def __init__(self) -> None:
         self._shares: deque[tuple[Path, int]] = deque()
         self._bytes = 0
 
-    def add(self, path: Path, size: int) -> None:
-        """Past the limits, the oldest make way."""
+    def has_room(self, size: int) -> bool:
         while self._shares and (len(self._shares) >= WAITING_MAX or self._bytes + size > WAITING_BYTES_MAX):
-            oldest, its_size = self._shares.popleft()
-            self._bytes -= its_size
-            with contextlib.suppress(OSError):  # It has been stored, or another rank's share is still there.
-                oldest.unlink()
-                oldest.parent.rmdir()
+            if self._shares[0][0].exists():
+                return False
+            self._bytes -= self._shares.popleft()[1]
+        return True
+
+    def add(self, path: Path, size: int) -> None:
         self._shares.append((path, size))
         self._bytes += size

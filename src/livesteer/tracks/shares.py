@@ -14,11 +14,15 @@ import os
 import re
 import shutil
 import zlib
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from threading import Event, Thread
+from typing import Any
 
 from livesteer.log.disk import sync_folder
+from livesteer.tracks.spill import Spill
 
 FOLDER = "shares"
 KEPT_MIN, KEPT_MAX = 2, 4096  # checkpoints; between these, as many as fit the next two limits
@@ -70,6 +74,7 @@ class Shelf:
 
     def __init__(self, folder: Path, run_id: str, attempt: int, rank: int, ranks: int) -> None:
         self.home = home_in(folder, run_id)
+        self._folder = folder
         self._run_id, self.attempt = run_id, attempt
         self._rank, self.ranks = rank, ranks
         self._written = Event()
@@ -86,14 +91,39 @@ class Shelf:
         if not self._written.is_set():
             self._warn("the last checkpoint's is still being written")
             return place
-        self._written = Event()
-        work = place, self._rank + self.ranks * completes, share, kept, self._written
-        try:
-            Thread(target=self._write, args=work, daemon=True).start()
-        except RuntimeError:  # at the limit of threads
-            self._write(*work)
-        self._written.wait(_WAIT_S + len(share) / _BYTES_PER_S)
+        self._start(partial(self._write, place, self._rank + self.ranks * completes, share, kept), len(share))
         return place
+
+    def spill(self, memory: Path, name: Path, pieces: Iterable[Any], size: int) -> None:
+        """Leave a map's share on the disk of the node that has this shared memory. Raises OSError if it can't."""
+        errors: list[OSError] = []
+
+        def in_time() -> Iterator[Any]:
+            yield from pieces
+            if errors:  # The rank has gone on, and may have changed them.
+                raise errors[0]
+
+        def write(written: Event) -> None:
+            try:
+                Spill(memory, self._folder, self._run_id).write(name, in_time(), size)
+            except OSError as error:
+                errors.append(error)
+            finally:
+                written.set()
+
+        if not (self._written.is_set() and self._start(write, size)):
+            errors.append(TimeoutError(f"the disk of {self._folder} is too slow"))
+        if errors:
+            raise errors[0]
+
+    def _start(self, work: Callable[[Event], None], size: int) -> bool:
+        """False if the work has not set the event in time."""
+        self._written = Event()
+        try:
+            Thread(target=work, args=(self._written,), daemon=True).start()
+        except RuntimeError:  # at the limit of threads
+            work(self._written)
+        return self._written.wait(_WAIT_S + size / _BYTES_PER_S)
 
     def _write(self, place: Path, number: int, share: bytes, kept: int, written: Event) -> None:
         try:

@@ -9,9 +9,11 @@ from __future__ import annotations
 
 import mmap
 import struct
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
@@ -30,6 +32,7 @@ TAKE, READ = f"{__name__}:Take", f"{__name__}:Read"
 
 _SIZE = struct.Struct("q")
 _SAMPLE_S = 1e-8
+_PIECE_TILES = 64
 
 
 class Loss(NamedTuple):
@@ -81,17 +84,28 @@ def path_of(folder: Path, attempt: int, rank: int, track: int, reader: int) -> P
     )
 
 
-def write(path: Path, account: Account, tiles: Tiles, label: bytes = b"") -> int:
-    """Returns the size of its tiles. Raises OSError if shared memory is full."""
-    head, draft = codec.encode((account, label)), path.with_name(f"draft-{path.name}")
+def size_of(tiles: Tiles) -> int:
+    """Of those that are held."""
+    return int(bytes_of((tiles.rows, tiles.columns)) * (tiles.states != BLANK).mean())
+
+
+def pieces_of(account: Account, tiles: Tiles, label: bytes) -> Iterator[Any]:
+    """A snapshot's file. Each piece is copied only when it is wanted, so this takes little memory."""
+    head, numbers = codec.encode((account, label)), np.flatnonzero(tiles.states)
+    yield numbers
+    for first in range(0, len(numbers), _PIECE_TILES):
+        yield tiles.part(numbers[first : first + _PIECE_TILES])[1]
+    yield head + _SIZE.pack(len(head))
+
+
+def write(path: Path, account: Account, tiles: Tiles, label: bytes = b"") -> None:
+    """Raises OSError if shared memory is full."""
+    draft = path.with_name(f"draft-{path.name}")
     path.unlink(missing_ok=True)
     try:
-        # The tiles that it holds are copied twice: to join them, and then into the file.
-        size = int(2 * bytes_of((tiles.rows, tiles.columns)) * (tiles.states != BLANK).mean())
-        with room_for(path.parent, size, FOR_REQUESTS), draft.open("wb") as file:
-            file.writelines([*tiles.part(), head, _SIZE.pack(len(head))])
+        with room_for(path.parent, size_of(tiles), FOR_REQUESTS), draft.open("wb") as file:
+            file.writelines(pieces_of(account, tiles, label))
         draft.replace(path)
-        return size // 2
     except OSError:
         draft.unlink(missing_ok=True)
         raise

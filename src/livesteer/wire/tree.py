@@ -313,6 +313,13 @@ class Recall(Message):
     count: int
 
 
+class Stored(Message):
+    """Tells every node what it need not keep for the gateways. One sends it about once a second, if it has changed."""
+
+    turns: dict[int, int]  # By attempt, they lack no turn before this one.
+    ended: int = 0  # They lack nothing at all of this attempt, which has ended.
+
+
 class Lacking(Message):
     """From a node that can never answer the turns from `first` to just before `end`. It sends later ones instead."""
 
@@ -513,5 +520,5 @@ Upward = (
     | Moved
     | Move
 )
-Downward = Beat | Stamp | Batch | Stand | Recall | Keep | Read | Entries | Rewind | Settings | Moved | Denied
+Downward = Beat | Stamp | Batch | Stand | Recall | Stored | Keep | Read | Entries | Rewind | Settings | Moved | Denied
 Verdict = Granted | Page | Denied

@@ -18,7 +18,7 @@ from livesteer.gateway.run_state import RunState
 from livesteer.model import bits
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.past import spans
-from livesteer.past.peers import Copies
+from livesteer.past.peers import Copies, first_lacking
 from livesteer.tree.children import Children
 from livesteer.wire import tree
 from livesteer.wire.past import Turn
@@ -58,7 +58,14 @@ class Collector:
         self._whole_bytes = 0
         self._has_whole, self._moved = asyncio.Event(), asyncio.Event()
         self._recalls = self._recalled_bytes = 0
+        self._earlier: dict[
+            int, tuple[int, list[spans.Span]]
+        ] = {}  # By attempt, it has its last frontier and `_taken`.
         self._begin(0)
+
+    def _turn_to(self, attempt: int, size: int = 0) -> None:
+        self._earlier[self._attempt] = self._advance(), self._taken
+        self._begin(attempt, size)
 
     def _begin(self, attempt: int, size: int = 0) -> None:
         self._attempt = attempt
@@ -78,6 +85,19 @@ class Collector:
         """An attempt and a turn, before which nothing more will be added to the store."""
         return min([(self._attempt, self._advance()), *[(it.attempt, it.number) for it in self._whole]])
 
+    def shared(self) -> dict[int, int]:
+        """By attempt, a turn before which each is on the disks of a majority of the gateways, or has been given up."""
+        copies, ends = self._copies, {}
+        for attempt, (frontier, taken) in (self._earlier | {self._attempt: (self._advance(), self._taken)}).items():
+            held = spans.union([*taken, *copies.holdings.turns.get(attempt, [])])
+            ends[attempt] = min(frontier, copies.first_unshared(attempt, held))
+        return {attempt: end for attempt, end in ends.items() if end}
+
+    @property
+    def backlog(self) -> int:
+        """How many turns the nodes have taken since the first that is not yet whole here."""
+        return max(self._heard - self._advance(), 0)
+
     @property
     def stalled_s(self) -> float:
         """How long the oldest turn that isn't whole has been waited for."""
@@ -92,7 +112,7 @@ class Collector:
     def roster_changed(self, has_new_ways: bool = False) -> None:
         """The last turns may have been lost on the way."""
         if self._run_state.attempt != self._attempt:
-            self._begin(self._run_state.attempt)
+            self._turn_to(self._run_state.attempt)
         self._may_lack |= has_new_ways
         self._doubt()
 
@@ -168,7 +188,7 @@ class Collector:
     async def take_offer(self, offer: tree.Offer) -> bool:
         """True once each of those turns is stored or given up. Call it on a collector that follows no other attempt."""
         if offer.attempt != self._attempt:
-            self._begin(offer.attempt, offer.size)
+            self._turn_to(offer.attempt, offer.size)
         await self._catch_up(offer.end, _PATIENCE_S_MAX / 4)
         return self.settled >= (offer.attempt, offer.end)
 
@@ -192,6 +212,7 @@ class Collector:
             await asyncio.sleep(patience_s)
             for key in [key for key in self._open if key[1] < self._frontier]:
                 self._open_bytes -= self._open.pop(key).size
+            self._take_back()
             is_lacking = attempt == self._attempt and (self._advance() < wanted or self._seeks)
             is_stuck = is_lacking and self._run_state.is_whole and not await self._catch_up(wanted, patience_s)
             patience_s = min(2 * patience_s, _PATIENCE_S_MAX) if is_stuck else _PATIENCE_S
@@ -217,6 +238,18 @@ class Collector:
             has_room = self._frontier >= end and self._recalled_bytes < _WINDOW_BYTES
             window = min(2 * window, _WINDOW_MAX) if has_room else max(window // 2, 1)
         return True
+
+    def _take_back(self) -> None:
+        """A full store lets turns go, so that alarms get the new ones. Once it has room, those are recalled."""
+        copies = self._copies
+        if (
+            not copies.problem
+            and (first := first_lacking(copies.holdings, self._attempt, self._taken)) < self._frontier
+        ):
+            on_the_way = [(it.number, it.number + 1) for it in copies.unwritten if it.attempt == self._attempt]
+            on_the_way += [(it.number, it.number + 1) for it in self._whole if it.attempt == self._attempt]
+            if (first, first + 1) not in on_the_way:
+                self._frontier, self._taken = first, spans.union(on_the_way)
 
     def _doubt(self) -> None:
         self._doubts += 1

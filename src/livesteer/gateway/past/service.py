@@ -42,6 +42,7 @@ _LOG_S = 0.5  # A read that can do without the log waits this long for it.
 _STALLED_S = 2.0
 _LAST_TURNS_S_MAX = 25.0
 TIME_MAX = 1e100
+_BACKLOG_MIN = 4096  # turns, from which the status names them
 _NAMED_MAX = 5  # records in one problem
 
 
@@ -81,6 +82,7 @@ class Past:
         self._collected = 0, 0  # The last turns have been taken from this attempt, while these ranks were heard.
         self._reading = asyncio.Semaphore(4)  # Each may load megabytes before its front can count them.
         self._tasks: list[asyncio.Task[None]] = []
+        self.on_tended: Callable[[], None] = lambda: None  # It is called about once a second.
 
     def follow(self) -> None:
         """Call it when the log or the roster has changed."""
@@ -143,6 +145,11 @@ class Past:
         is_due = self._has_records and run_state.published and self._collected != (run_state.attempt, run_state.heard)
         return {"the records": ""} if is_due else {}
 
+    def shared(self) -> dict[int, int]:
+        """As `Collector.shared`."""
+        live, earlier = self.collector.shared(), self.leftovers.shared()
+        return live | {attempt: max(end, live.get(attempt, 0)) for attempt, end in earlier.items()}
+
     def leaving_out(self) -> list[int]:
         """The records whose last due steps the budget has left out."""
         return [index for index, why in self._finisher.lacks.items() if why == LEFT_OUT]
@@ -162,11 +169,15 @@ class Past:
             if record.index not in stopped and (why := self._finisher.lacks.get(record.index, "")):
                 records.setdefault(why, []).append(repr(record.command.args["name"]))
         return [
-            *filter(None, [self.copies.problem]),
+            *filter(None, [self.copies.problem, self._backlog_problem()]),
             *sorted([f"the {NOUNS[it.kind]} {it.name!r}: {it.problem}" for it in stopped.values()])[:8],
             *[f"{_named(ALARM, names, len(names))} can't be tested: {why}" for why, names in alarms.items()],
             *[f"{_named(RECORD, names, _NAMED_MAX)} can't be kept: {why}" for why, names in records.items()][:8],
         ]
+
+    def _backlog_problem(self) -> str:
+        count = self.collector.backlog
+        return f"{count} steps of records and alarms wait on the nodes to be stored" if count >= _BACKLOG_MIN else ""
 
     async def answer(self, request: api.ReadSeries | api.ReadRecorded | api.ListAlarms) -> api.Response:
         await self._catch_up()
@@ -347,6 +358,7 @@ class Past:
                     if noted.get(name) is not spec:
                         await self.put(f"object/{name}", (self._log.attempt, self._run_state.step), codec.encode(spec))
                         noted[name] = spec
+            self.on_tended()
 
 
 def _named(noun: str, names: list[str], most: int) -> str:

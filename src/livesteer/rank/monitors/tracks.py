@@ -138,23 +138,29 @@ class Tracks(Duty):
         order = track.order if track.order.ended_step else replace(track.order, ended_step=track.account.step + 1)
         path = snapshot.path_of(node.folder, node.attempt, self.comm.rank, order.index, snapshot.FINAL)
         try:
-            _write(node, path, track, codec.encode(finals.Offer(node.attempt, order, self.comm.size)))
-            finals.make_room(node.folder)
+            self._leave_map(node, path, track, finals.Offer(node.attempt, order, self.comm.size))
         except OSError as error:
-            logger.warning(
-                "rank %d can't leave the forgotten track %r in shared memory: %s",
-                self.comm.rank,
-                order.name,
-                error.strerror,
-            )
+            logger.warning("rank %d has no room for the forgotten track %r: %s", self.comm.rank, order.name, error)
 
     def _leave_interim(self, node: Node, track: Track) -> None:
         offer = finals.Offer(node.attempt, track.order, self.comm.size, step=track.account.step)
         path = finals.interim_folder(node.folder, offer.key) / str(self.comm.rank)
-        with contextlib.suppress(OSError):  # Whoever asks for this map is told that it was lost.
+        with contextlib.suppress(OSError):  # Even an empty folder shows that the map was due.
             path.parent.parent.mkdir(exist_ok=True)
             path.parent.mkdir(exist_ok=True)
-            self._waiting.add(path, _write(node, path, track, codec.encode(offer)))
+        with contextlib.suppress(OSError):  # Whoever asks for this map is told that it was lost.
+            self._leave_map(node, path, track, offer)
+
+    def _leave_map(self, node: Node, path: Path, track: Track, offer: finals.Offer) -> None:
+        """In shared memory, or else on the disk. Raises OSError if neither has room."""
+        label, size = codec.encode(offer), snapshot.size_of(track.tiles)
+        if self._waiting.has_room(size):
+            with contextlib.suppress(OSError):
+                _write(node, path, track, label)
+                return self._waiting.add(path, size)
+        assert self._shelf
+        pieces = snapshot.pieces_of(track.account, track.tiles, label)
+        self._shelf.spill(node.folder, path.relative_to(node.folder), pieces, size)
 
     def rest(self) -> None:
         for index in self._kept:
@@ -229,10 +235,10 @@ class Tracks(Duty):
                 track.send_home(self.comm, numbers)
 
 
-def _write(node: Node, path: Path, track: Track, label: bytes = b"") -> int:
+def _write(node: Node, path: Path, track: Track, label: bytes = b"") -> None:
     """A final map has no later chance, so near the memory limit the rank gives up its frames for it at once."""
     try:
-        return snapshot.write(path, track.account, track.tiles, label)
+        snapshot.write(path, track.account, track.tiles, label)
     except NoRoom:
         node.give_way(at_once=True)
-        return snapshot.write(path, track.account, track.tiles, label)
+        snapshot.write(path, track.account, track.tiles, label)
