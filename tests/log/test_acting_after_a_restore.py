@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from livesteer.log import CommandLog, Refused, Submission
 from livesteer.log.conflicts import Guard
 from livesteer.log.memory import MemoryDisk, MemoryStore
+from livesteer.model.deferred import InForce
 from livesteer.model.entries import Command, Outcome, Plan, Progress
 from livesteer.model.monitors import Monitor, Monitors
 from livesteer.wire import codec
@@ -44,7 +46,7 @@ async def test_the_checkpoint_says_what_the_lost_commands_have_begun_and_ended(h
     schedules = {7: Command("", "schedule", {"at_step": 99}, "cy", parts=(setting("held"),), holds=True)}
     live = codec.encode(Monitors({"armed": Monitor(3, alarm("armed")), "new": Monitor(8, alarm("new"))}))
     progress = Progress("run", 20, 9, b"hash", outcomes=outcomes[4:], schedules=schedules, plans=plans, orders=live)
-    await log.begin_attempt("second", progress)
+    await log.begin_attempt("second", replace(progress, in_force=codec.encode(InForce.of(progress))))
     await log.close()
 
     log = await CommandLog.open(MemoryStore(disk), "run")

@@ -313,6 +313,24 @@ async def test_a_basis_with_no_time_is_older_than_a_schedule_that_is_due_and_has
     await log.close()
 
 
+@pytest.mark.parametrize("later", [0, 100], ids=["a recent basis", "an old one"])
+async def test_a_write_that_was_skipped_is_in_nobodys_way(later):
+    log = await CommandLog.open(MemoryStore(disk := MemoryDisk()), "run")
+    write, other = [Made(Command("soil#0", "set", {it: 1.0}, "ann", builtin=True), []) for it in ("rate", "depth")]
+    for seq, made in enumerate([write] * 20 + [other] * later, 1):
+        await log.submit(submission(made, "ann", seq))
+    await log._enqueue(lambda draft: draft.skip(set(range(1, 20)), ()))
+    if later:
+        await log.close()
+        log = await CommandLog.open(MemoryStore(disk), "run")
+    with pytest.raises(Refused) as refusal:
+        await log.submit(submission(write, "bob", 1, Guard(0)))
+    assert refusal.value.entries == (20,)
+    await log._enqueue(lambda draft: draft.skip({20}, ()))
+    assert await log.submit(submission(write, "bob", 2, Guard(0))) == 21 + later
+    await log.close()
+
+
 def test_only_a_region_has_a_box():
     assert [box_of(it) for it in ([1.0, 2.0], "town", np.zeros(4), None, {"type": "Point"}, ["a"] * 4)] == [None] * 6
 
@@ -328,9 +346,13 @@ async def test_forwarded_writes_conflict_as_a_plain_model_says(monkeypatch, seed
         log.fast_path = FastPath(logs[number - 1], lambda: random.choices((0, 0, 0.002, 0.03), k=random.randrange(3)))
     logged: dict[int, tuple[Made, int]] = {}
     refused: list[tuple[Made, int, tuple[int, ...]]] = []
+    sent: list[int] = []
 
     async def send(log: CommandLog, client: str) -> None:
-        for seq in range(1, 26):
+        for seq in range(1, 200):  # How many conflict depends on the timers, so it goes on until enough have.
+            if seq > 25 and len(refused) > 20:
+                break
+            sent.append(seq)
             made, basis = some_entry(random, random.choice(USERS)), max(log.head - random.choice((0, 2, 40)), 0)
             try:
                 logged[await log.submit(submission(made, client, seq, Guard(basis, override=True)))] = made, basis
@@ -341,7 +363,7 @@ async def test_forwarded_writes_conflict_as_a_plain_model_says(monkeypatch, seed
         return tuple([it for it in range(basis + 1, last + 1) if overlap(made, logged[it][0])])
 
     await asyncio.gather(*[send(logs[number % 3], f"client{number}") for number in range(6)])
-    assert sorted(logged) == list(range(1, 151 - len(refused))) and min(len(logged), len(refused)) > 20
+    assert sorted(logged) == list(range(1, len(sent) + 1 - len(refused))) and min(len(logged), len(refused)) > 20
     assert not any([in_the_way(made, basis, at - 1) for at, (made, basis) in logged.items()])
     assert all([found == in_the_way(made, basis, found[-1]) for made, basis, found in refused])
     for log in logs:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import shutil
 from urllib.parse import urlencode
 
 import numpy as np
@@ -258,3 +259,21 @@ def test_a_basis_with_no_attempt_is_tested_against_all_writes_since_a_restore(si
         assert "backup that lacks it" in http(site, f"{POUR}?based_on=1@200@1", key="older")["message"]
         assert http(site, f"{POUR}?based_on=1@200@2", key="new")["index"] == 2
         assert site.call(*shell, "2@200@2")[0] == 0
+
+
+def test_a_forcing_that_a_restore_has_lost_is_still_its_users(site):
+    roles = start(site, 1)
+    job = Job(site, "first", last=10**6, checkpoints=[30], pauses=[10, 40])
+    job.reach(10)
+    with connect(site) as old:
+        site.must("livesteer", "backup", "backup", "--dir", site.folder)
+        forcing = old.follow("tide", "dt", [0, 1e9], [1, 2])
+        job.leave(10)
+        assert forcing.wait().step < 30
+        job.reach(40)
+    site.kill(job.process, *roles)
+    shutil.rmtree(site.folder / "runs")
+    start(site, 1, "--resume", "--from", "backup", "--accept-loss")
+    Job(site, "second", last=10**6, resume="step30", pauses=[40]).reach(40)
+    with connect(site) as new:
+        assert [(it.index, it.kind, it.user) for it in new.active()] == [(forcing.index, "follow", "owner")]

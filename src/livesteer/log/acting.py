@@ -22,6 +22,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log.footprints import summary_of
+from livesteer.model.deferred import Deferred, InForce, end_of_series
 from livesteer.model.entries import (
     ALARM,
     BACKLOG_MAX,
@@ -33,12 +34,10 @@ from livesteer.model.entries import (
     SCHEDULE,
     Command,
     Outcome,
-    Progress,
     parts_done,
 )
-from livesteer.model.footprint import Write, box_round, eventual_writes, parameters_set_by
-from livesteer.model.monitors import Monitors, not_for
-from livesteer.wire import codec
+from livesteer.model.footprint import Write, box_round, parameters_set_by
+from livesteer.model.monitors import not_for
 
 SET = "set"
 _WRITES_KEPT = 64  # Of one parameter. A forcing comes back if a branch skips all the later writes, up to half so many.
@@ -64,35 +63,6 @@ class Move(Struct, array_like=True, gc=False):
     part: int = 1  # This is the place in its group of the first command that sets the parameter.
 
 
-class Deferred(Struct, frozen=True, array_like=True, gc=False):
-    """A schedule, a `follow` or an alarm, which writes later than where it is logged. This is a stored format."""
-
-    index: int
-    kind: str
-    user: str
-    writes: tuple[Write, ...]
-    holds: bool  # as its command has it
-    step: float  # It has made its last write once the run has reached either this step or this model time.
-    time: float
-    name: str  # An alarm has one.
-
-    @classmethod
-    def of(cls, index: int, command: Command) -> Deferred:
-        args, writes = command.args, eventual_writes(command)
-        step, time = args.get("at_step", math.inf), args.get("at_time", _end_of_series(args))
-        return cls(index, command.name, command.user, tuple(writes), command.holds, step, time, args.get("name", ""))
-
-    def with_one_box_each(self) -> Deferred:
-        """For each field, the box round all of its writes."""
-        boxes: dict[tuple[str, str | None], list[Any]] = {}
-        for it in self.writes:
-            boxes.setdefault(it[:2], []).append(it.box)
-        return replace(self, writes=tuple([Write(*at, box_round(it) if all(it) else None) for at, it in boxes.items()]))
-
-    def is_over_at(self, step: float, time: float) -> bool:
-        return step >= self.step or time >= self.time
-
-
 class Dropped(Struct, frozen=True, array_like=True, gc=False):
     """It stands for one user's schedules and forcings of one field that are no longer listed. A stored format."""
 
@@ -100,25 +70,6 @@ class Dropped(Struct, frozen=True, array_like=True, gc=False):
     step: int  # at this step at the latest.
     user: str
     write: Write  # Its box goes round all of theirs.
-
-
-class InForce(Struct, frozen=True, array_like=True):
-    """What a checkpoint says is still acting, for a restored log that lacks some of its commands. A stored format."""
-
-    step: int
-    deferred: list[Deferred]
-
-    @classmethod
-    def of(cls, progress: Progress) -> InForce:
-        monitors = codec.decoder(Monitors).decode(progress.orders) if progress.orders else Monitors()
-        commands = progress.schedules | {it.index: it.command for it in monitors.of(ALARM) if it.command.parts}
-        for index, plan in progress.plans.items():
-            if plan.times:
-                until = memoryview(plan.times).cast("d")[-1]
-                commands[index] = Command("", FOLLOW, {"until": until}, plan.user, parts=(plan.command,))
-        deferred = [Deferred.of(*it) for it in sorted(commands.items())]
-        fits_a_record = sum([len(it.writes) for it in deferred]) <= BACKLOG_MAX
-        return cls(progress.step, deferred if fits_a_record else [it.with_one_box_each() for it in deferred])
 
 
 class Acting(Struct):
@@ -242,7 +193,7 @@ class Acting(Struct):
         elif kind == FOLLOW:
             (parameter,) = parameters_set_by(command)
             for subject in (parameter, (CANCEL, str(index))):
-                yield subject, Move(index, kind, user, parameter, _end_of_series(args))
+                yield subject, Move(index, kind, user, parameter, end_of_series(args))
         elif kind == SCHEDULE:
             for subject, part in _first_sets(command).items():
                 yield subject, Move(index, kind, user, part=part)
@@ -305,10 +256,6 @@ class Acting(Struct):
                 self._drop_old_schedules(amend)
             subjects = [(it, ALARM if it.kind == ALARM else CANCEL) for it in self.deferred]
             self.deferred = tuple([it for it, kind in subjects if (kind, str(it.index)) in self.moves])
-
-
-def _end_of_series(args: dict[str, Any]) -> float:
-    return float(args["times"][-1] if isinstance(args.get("times"), list) else args.get("until", math.inf))
 
 
 def _first_sets(command: Command) -> dict[Subject, int]:

@@ -269,8 +269,10 @@ class CommandLog(Committed):
             if before:
                 await asyncio.wait([before])
             while submission.body and (guard := submission.guard) and self._is_far(guard):
-                search, head, count = guard.search(submission.body), self.head, ENTRIES_MAX - len(guard.found)
+                search, head, skipped = guard.search(submission.body), self.head, self._state.control.skipped
+                count = ENTRIES_MAX - len(guard.found) + len(skipped)
                 found = await self.index.find(search, guard.based_on or 0, head + 1, count, False, self._has_requests)
+                found = [it for it in found if it not in skipped][:ENTRIES_MAX]
                 submission = replace(submission, guard=replace(guard, based_on=head, found=(*guard.found, *found)))
             return self._submit(submission, None, True)
         finally:

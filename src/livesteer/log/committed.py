@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+from itertools import pairwise
 
 from livesteer.log import chain
 from livesteer.log.history import History
@@ -183,7 +184,7 @@ class Committed:
         """No restore of this run has given an index up to this one to a second command."""
         control, branching = self._state.control, self.branching
         of_parent = branching.inherited if branching and not branching.takes_over else -1
-        ended = zip(control.epochs, control.restores, strict=False)
+        ended = [(epoch, count) for (_, epoch), (count, _) in pairwise([(0, 0), *self.lineage.turns])]
         return min([it for epoch, it in ended if epoch not in control.taken_over and it > of_parent], default=self.head)
 
     def earliest_step(self, index: int) -> tuple[int, float | None]:

@@ -14,10 +14,11 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec import Struct, msgpack
 
-from livesteer.log.acting import Acting, Deferred, is_waiting
+from livesteer.log.acting import Acting, is_waiting
 from livesteer.log.footprints import Row, Search, among, indexed_rows, summary_of
 from livesteer.log.records import Refusal
 from livesteer.log.state import State
+from livesteer.model.deferred import Deferred
 from livesteer.model.entries import ALARM, CANCEL, ENTRY_BYTES_MAX, FOLLOW, RAN, SCHEDULE, Command
 from livesteer.model.errors import BadRequest, Conflict, Unauthorized
 from livesteer.model.footprint import eventual_writes, forced_by, is_among, may_meet_forcings, overlap
@@ -136,6 +137,7 @@ class Referee:
                 rows += indexed_rows(head + place + 1, self._bodies[place])
             found += self._index.find_now(search, based_on) if based_on < head else ()
             found += [it for it in among(rows, search) if it > based_on]
+        found = [it for it in found if it not in self._state.control.skipped]
         return _written_since(found) if found else None
 
     def _of_forcing(self, command: Command, guard: Guard) -> Refusal | None:

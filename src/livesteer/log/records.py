@@ -15,8 +15,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.log.acting import InForce
 from livesteer.model.cluster import Topology
+from livesteer.model.deferred import InForce
 from livesteer.model.entries import (
     FORMAT,
     LOST,

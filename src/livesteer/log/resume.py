@@ -13,9 +13,9 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
-from livesteer.log.acting import InForce
 from livesteer.log.records import LOST_BODY, Control, Gap
 from livesteer.log.rules import Draft
+from livesteer.model.deferred import InForce
 from livesteer.model.entries import (
     ALARM,
     BACKLOG_MAX,
@@ -101,7 +101,8 @@ def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
         names = (*control.lost_names, *progress.names[state.head - progress.index :])[-BACKLOG_MAX:]
         draft.control = replace(draft.control, gap=(state.head + 1, progress.index), lost_names=names)
         draft.head, draft.saved = progress.index, max(state.saved, progress.first_listed() - 1)
-        draft.gap = Gap(draft.head, progress.hash, draft.saved, InForce.of(progress))
+        in_force = codec.decoder(InForce).decode(progress.in_force) if progress.in_force else None
+        draft.gap = Gap(draft.head, progress.hash, draft.saved, in_force)
         return past._replace(hash=progress.hash)
     return past
 

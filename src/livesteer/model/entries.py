@@ -297,6 +297,7 @@ class Progress(Struct, frozen=True):
     duties: dict[str, bytes] = {}  # what the ranks have worked out for them
     names: list[int] = []  # of the newest entries, by `name_of`, for a log that is restored from before them
     lineage: Lineage | None = None  # formats 1 to 4 have none
+    in_force: bytes = b""  # An encoded `InForce`. Only the copy that is sent to a restored log has one.
     slack: float = 0.0  # of `time`, by `slack_of`
     calls: dict[str, dict[str, list[dict[str, Any]]]] = {}  # in the queues of requests, by object's key and by name
 

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from livesteer.frames.topology import take_from_agent
 from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
+from livesteer.model.deferred import InForce
 from livesteer.model.entries import SCHEDULE, Blob, Checkpoint, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.model.lineage import Lineage
@@ -52,6 +53,7 @@ class LogClient:
         if progress:  # the log has no use for its values and arguments, which can outgrow any message
             progress = replace(
                 progress,
+                in_force=codec.encode(InForce.of(progress)) if self.cluster.restore else b"",
                 values={},
                 orders=for_the_log(progress.orders),
                 duties={},
