@@ -18,6 +18,7 @@ from livesteer.front.connections import Limits
 from livesteer.front.server import Front
 from livesteer.gateway import Caller
 from livesteer.gateway.presence import Presence
+from livesteer.gateway.shown import Shown
 from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.gateway.waits import Waits
 from livesteer.log import CommandLog, Refused, Submission
@@ -78,6 +79,7 @@ class FakeGateway:
         self.fit, self.run_state = True, FakeRunState(world)
         self.lag_s = 0.0
         self.presence = Presence(self.cluster, 0)
+        self.shown = Shown(self.cluster, 0, None)
         self.subscriptions = Subscriptions(
             self.run_state, SimpleNamespace(is_possible=False, admission=None), self.handle, self.counters
         )

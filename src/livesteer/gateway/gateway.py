@@ -35,6 +35,7 @@ from livesteer.gateway.presence import Presence
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
+from livesteer.gateway.shown import Shown, Step
 from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
@@ -73,6 +74,7 @@ class Gateway:
         self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}
         self.seed: Path | None = None  # The run has been restored from this backup.
         self.presence = Presence(cluster, index)
+        self.shown = Shown(cluster, index, self._newest_on_nodes)
         self.ack_waits = Waits("commands")
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
@@ -115,6 +117,7 @@ class Gateway:
         self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self._track_store)
         self.run_state.maps_refusal = self._track_copies.refusal
         self.services[tree.Who] = self.presence.serve
+        self.services[tree.Shown] = self.shown.serve
         self.services[tree.Unsaved] = self._tell_unsaved
         self.services[tree.Trade] = self._trade
         self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self._collect_last, self._catch_up)
@@ -138,6 +141,7 @@ class Gateway:
         self.recorder.close()
         self._forwarded_writes.close()
         self.presence.close()
+        self.shown.close()
         self._blob_server.close()
         self.blobs.close()
         self.data_disk.close()
@@ -322,6 +326,12 @@ class Gateway:
     async def _ask_nodes(self) -> Any:
         found, _ = await self.tallies.ask_nodes(self.run_state.attempt, details.PATH, {}, 3 * self.cluster.silence_s)
         return found
+
+    async def _newest_on_nodes(self) -> Step:
+        """A rank notes each step for its agent before it answers from it."""
+        attempt = self.run_state.attempt
+        found, _ = await self.tallies.ask_nodes(attempt, details.PATH, {}, self.cluster.silence_s)
+        return attempt, max([int(it["step"]) for it in (found or {}).values()], default=-1)
 
     async def _collect_last(self) -> None:
         """Before a new attempt makes the nodes forget what they hold."""

@@ -449,6 +449,12 @@ class Who(Message):
     """From another gateway. Answered by `api.Connected`, with this one's own clients, and more may follow."""
 
 
+class Shown(Message):
+    """From another gateway. Answered by another, with the same users, and more may follow."""
+
+    steps: dict[str, tuple[int, int]]  # Each user has been shown this attempt and step, as far as the sender knows.
+
+
 class Unsaved(Message):
     """From a role that has been told to end. Answered by another, with what only the nodes hold of a finished run."""
 
@@ -514,6 +520,7 @@ Upward = (
     | CatchUp
     | ForwardedWrite
     | Who
+    | Shown
     | Unsaved
     | Bulk
     | Revoked
