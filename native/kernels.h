@@ -441,6 +441,26 @@ PyObject *py_route(PyObject *module, PyObject *args);
 PyObject *py_block_places(PyObject *module, PyObject *args);
 PyObject *py_merge_tiles(PyObject *module, PyObject *args);
 
+/* ---- covering.c ---- */
+
+/* A box of one level's cells, or of one half of each along the `halved` axes, and the finer boxes that lie over it. */
+typedef struct {
+    const Grid *grid;
+    const Globe *globe; /* or NULL */
+    LevelBox cells;     /* in finest cells */
+    LevelBox *boxes;    /* These functions reorder them. */
+    size_t near;        /* So many of the first are finer than `cells`, and meet them. */
+    int halved, corner;
+} Covering;
+
+double zone_area(const Globe *globe, double y);
+void find_near(Covering *covering, size_t count);
+/* Leaves out the cells that are wholly covered. Returns whether any that it has kept may be covered in part. */
+bool uncover(const Covering *covering, uint8_t *keep);
+/* Of the cell that is numbered `at`, x fastest. */
+double open_share(const Covering *covering, int64_t at);
+PyObject *py_uncover(PyObject *module, PyObject *args);
+
 /* ---- selection.c ---- */
 
 /* Some cells of one tile of a patch, counted from the patch's first. */
@@ -472,7 +492,8 @@ INLINE bool is_uneven(const Grid *grid, const Question *question) {
 void selection_start(Selection *selection, const Table *table, Question *question);
 void selection_turn(Selection *selection, int corner);
 int selection_visit(const Selection *selection, const Patch *patch, Visit *visit, void *task);
-int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep);
+Covering selection_covering(const Selection *selection, const Job *job);
+int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep, bool *is_cut);
 bool selection_has(const Selection *selection, const Patch *patch);
 PyObject *py_select(PyObject *module, PyObject *args);
 
@@ -487,7 +508,6 @@ PyObject *py_cut(PyObject *module, PyObject *args);
 
 PyObject *py_resample_patches(PyObject *module, PyObject *args);
 PyObject *py_sweep(PyObject *module, PyObject *args);
-PyObject *py_uncover(PyObject *module, PyObject *args);
 
 /* ---- outlines.c ---- */
 

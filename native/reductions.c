@@ -51,7 +51,7 @@ typedef struct {
     Selection selection;
     struct {
         Job job;
-        bool masked;
+        bool masked, is_cut;
     } queue[CHUNK_JOBS];
     uint8_t keep[CHUNK_CELLS];
 } Scan;
@@ -71,13 +71,6 @@ static Place place_of(const Scan *scan, const Job *job, int32_t at) {
         place.key[2 - axis] = 2 * job->patch->box.lo[axis] + (2 * cell + side) * level->scale[axis];
     }
     return place;
-}
-
-/* The area between the equator and a latitude, for one radian of longitude. */
-static double zone_area(const Globe *globe, double y) {
-    double sine = sin(fmax(-M_PI_2, fmin(y * globe->radians, M_PI_2))), e = globe->eccentricity;
-    double shape = sine / (1 - e * e * sine * sine) + (e ? atanh(e * sine) / e : sine);
-    return globe->radius * globe->radius * (1 - e * e) * shape / 2;
 }
 
 /* Along one axis: the size of a job's cell, or of the half of it that is being scanned, and where that begins. */
@@ -365,6 +358,26 @@ __attribute__((noinline)) static void fold_rows(Scan *scan, const Job *job, cons
         }
 }
 
+/* Adds the cells that finer boxes cover in part, each for its open share, and takes them out of the mask. */
+__attribute__((noinline)) static void fold_cut_cells(Scan *scan, const Job *job, uint8_t *keep) {
+    Covering covering = selection_covering(&scan->selection, job);
+    for (int32_t at = 0; at < job_cells(job); at++) {
+        double share = keep[at] == KEPT ? open_share(&covering, at) : 1;
+        if (share >= 1) continue;
+        Job cell = {job->patch, .size = {1, 1, 1}};
+        for (int32_t axis = 0, rest = at; axis < 3; rest /= job->size[axis++])
+            cell.first[axis] = job->first[axis] + rest % job->size[axis];
+        Summary summary = summarise_cells(scan, NULL, at, 1);
+        Place place = place_of(scan, &cell, 0);
+        keep[at] = LEFT_OUT;
+        if (summary.bad) tally_spoil(&scan->tally, summary.bad, &place);
+        if (!summary.count) continue;
+        scan->tally.count++;
+        pair_add(&scan->tally.plain, summary.value);
+        weigh(&scan->tally, summary.value, 1, share * cell_area(scan, &cell, side_of(scan, &cell, 0, 0, NULL)));
+    }
+}
+
 static void take_summary(Scan *scan, const Job *job, const Summary *summary, bool masked) {
     if (scan->known && job->whole && !masked) scan->known[job->tile] = true, scan->summaries[job->tile] = *summary;
     fold(scan, job, summary);
@@ -403,6 +416,7 @@ static int take_job(Scan *scan, int32_t number, int32_t at) {
         masked |= share == SOME_CELLS;
     }
     if (scan->field && column_read(&scan->column, scan, number, at)) return -1;
+    if (scan->queue[number].is_cut && !scan->sign) fold_cut_cells(scan, job, keep);
     if (!scan->share) return fold_rows(scan, job, masked ? keep : NULL), 0;
     Summary summary = summarise_cells(scan, masked ? keep : NULL, 0, job_cells(job));
     take_summary(scan, job, &summary, masked);
@@ -430,10 +444,13 @@ static int enqueue(void *task, const Job *job) {
     if (known && scan->sign && !known->bad && pair_above(scan->tally.best, known->value)) return 0;
     if ((scan->queued == CHUNK_JOBS || scan->cells + count > CHUNK_CELLS) && flush(scan)) return -1;
     if ((scan->selection.boxes || scan->question->body.edges) && breathe(scan->mesh->breath)) return -1;
-    int32_t kept = selection_mask(&scan->selection, job, scan->keep + scan->cells);
+    bool is_cut;
+    int32_t kept = selection_mask(&scan->selection, job, scan->keep + scan->cells, &is_cut);
+    bool masked = kept < count || is_cut;
     if (!kept) return 0;
-    if (known && job->whole && kept == count) return fold(scan, job, known), 0;
-    scan->queue[scan->queued].job = *job, scan->queue[scan->queued].masked = kept < count;
+    if (known && job->whole && !masked) return fold(scan, job, known), 0;
+    scan->queue[scan->queued].job = *job;
+    scan->queue[scan->queued].masked = masked, scan->queue[scan->queued].is_cut = is_cut;
     scan->queued++, scan->cells += count;
     return 0;
 }

@@ -16,7 +16,8 @@ static int list_job(void *task, const Job *job) {
     Listing *listing = task;
     const Grid *grid = listing->selection->grid;
     uint8_t keep[TILE_CELLS];
-    if (selection_mask(listing->selection, job, keep) < job_cells(job)) return 0;
+    bool is_cut;
+    if (selection_mask(listing->selection, job, keep, &is_cut) < job_cells(job) || is_cut) return 0;
     const Question *question = listing->selection->question;
     int64_t size[3], stored[3], before[3];
     for (int axis = 0; axis < 3; axis++) {

@@ -1,4 +1,4 @@
-/* The cells that a region selects: those whose centres it holds, less those under a finer level. */
+/* The cells that a region selects: those whose centres it holds, less those wholly under finer levels. */
 #include "kernels.h"
 
 enum { LOW_EDGE, CENTRE, HIGH_EDGE };
@@ -115,50 +115,41 @@ static void wind(const Selection *selection, const Job *job, uint8_t *keep) {
     for (int32_t plane = 1; plane < job->size[2]; plane++) memcpy(keep + plane * width * rows, keep, width * rows);
 }
 
-/* Leaves out the cells whose centres a finer box holds. `cells` is in finest cells. Returns whether there were any. */
-static bool uncover(const Grid *grid, const LevelBox *cells, const LevelBox *boxes, size_t count, uint8_t *keep) {
-    const Level *level = &grid->level[cells->level];
-    bool covered = false;
-    for (const LevelBox *it = boxes; it < boxes + count; it++) {
-        if (it->level <= cells->level || !meets(&it->box, &cells->box)) continue;
-        Box under = clipped(&it->box, &cells->box);
-        int64_t size[3];
-        for (int axis = 0; axis < 3; axis++) {
-            int64_t lo = cells->box.lo[axis], scale = level->scale[axis];
-            size[axis] = coarsen(level, axis, cells->box.hi[axis] - lo);
-            under.lo[axis] = (2 * (under.lo[axis] - lo) + scale - 1) / (2 * scale);
-            under.hi[axis] = (2 * (under.hi[axis] - lo) + scale - 1) / (2 * scale);
-        }
-        for (int64_t k = under.lo[2]; k < under.hi[2] && under.lo[0] < under.hi[0]; k++)
-            for (int64_t j = under.lo[1]; j < under.hi[1]; j++, covered = true)
-                memset(keep + (k * size[1] + j) * size[0] + under.lo[0], LEFT_OUT, under.hi[0] - under.lo[0]);
+Covering selection_covering(const Selection *selection, const Job *job) {
+    const Question *question = selection->question;
+    const Globe *globe = question->body.flags & ON_GLOBE ? &question->globe : NULL;
+    Covering covering = {selection->grid, globe, {.level = job->patch->level}, question->boxes};
+    covering.halved = halved_axes(question), covering.corner = job->corner;
+    for (int axis = 0; axis < 3; axis++) {
+        int64_t scale = selection->grid->level[job->patch->level].scale[axis];
+        covering.cells.box.lo[axis] = job->patch->box.lo[axis] + job->first[axis] * scale;
+        covering.cells.box.hi[axis] = covering.cells.box.lo[axis] + job->size[axis] * scale;
     }
-    return covered;
+    find_near(&covering, selection->boxes);
+    return covering;
 }
 
-/* How many of a job's cells count. If that is not all of them, `keep` says which. */
-int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep) {
+/* How many of a job's cells count. If that is not all of them, or finer boxes cut any, `keep` says which. */
+int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep, bool *is_cut) {
     int32_t count = job_cells(job), kept = 0;
     bool polygon = selection->question->body.edges;
+    *is_cut = false;
     if (!polygon && !selection->boxes) return count;
+    Covering covering = selection_covering(selection, job);
+    if (!polygon && !covering.near) return count;
     if (polygon)
         wind(selection, job, keep);
     else
         memset(keep, KEPT, count);
-    LevelBox cells = {.level = job->patch->level};
-    for (int axis = 0; axis < 3; axis++) {
-        int64_t scale = selection->grid->level[cells.level].scale[axis];
-        cells.box.lo[axis] = job->patch->box.lo[axis] + job->first[axis] * scale;
-        cells.box.hi[axis] = cells.box.lo[axis] + job->size[axis] * scale;
-    }
-    if (!uncover(selection->grid, &cells, selection->question->boxes, selection->boxes, keep) && !polygon) return count;
+    *is_cut = covering.near && uncover(&covering, keep);
     for (int32_t at = 0; at < count; at++) kept += keep[at];
     return kept;
 }
 
 static int has_any(void *selection, const Job *job) {
     uint8_t keep[TILE_CELLS];
-    return selection_mask(selection, job, keep) > 0;
+    bool is_cut;
+    return selection_mask(selection, job, keep, &is_cut) > 0;
 }
 
 bool selection_has(const Selection *selection, const Patch *patch) {
@@ -207,40 +198,6 @@ PyObject *py_select(PyObject *module, PyObject *args) {
     }
     scratch_free(&question.scratch);
     return output_finish(&out);
-}
-
-static int uncover_stack(const Grid *grid, int level, const Array *lo, const Py_buffer *boxes, const Py_buffer *keep) {
-    if (level < 0 || level >= grid->levels || keep->ndim != grid->dim + 1 || keep->itemsize != 1 ||
-        keep->shape[0] != lo->view.shape[0] || lo->view.shape[1] != grid->dim || (uintptr_t)boxes->buf % 8)
-        return malformed();
-    for (Py_ssize_t patch = 0; patch < keep->shape[0]; patch++) {
-        LevelBox cells = {{{0, 0, 0}, {1, 1, 1}}, level};
-        for (int axis = 0; axis < grid->dim; axis++) {
-            int64_t first =
-                LOAD(int64_t, (char *)lo->view.buf + patch * lo->view.strides[0] + axis * lo->view.strides[1]);
-            int64_t scale = grid->level[level].scale[axis], size = keep->shape[grid->dim - axis];
-            if (first < 0 || first > grid->count[axis] / scale - size)
-                return usage_error("a patch reaches outside the domain");
-            cells.box.lo[axis] = first * scale, cells.box.hi[axis] = (first + size) * scale;
-        }
-        uint8_t *own = (uint8_t *)keep->buf + patch * (keep->len / keep->shape[0]);
-        PyThreadState *thread = PyEval_SaveThread(); /* many boxes take long, and an agent's loop must go on */
-        uncover(grid, &cells, boxes->buf, boxes->len / sizeof(LevelBox), own);
-        PyEval_RestoreThread(thread);
-    }
-    return 0;
-}
-
-PyObject *py_uncover(PyObject *module, PyObject *args) {
-    PyObject *capsule, *corners, *mask;
-    int level;
-    Py_buffer boxes, keep = {0};
-    Array lo = {0};
-    if (!PyArg_ParseTuple(args, "OiOy*O", &capsule, &level, &corners, &boxes, &mask)) return NULL;
-    if (grid_of(capsule) && !array_open_as(&lo, corners, I8, 2, -1) && !PyObject_GetBuffer(mask, &keep, PyBUF_CONTIG))
-        uncover_stack(grid_of(capsule), level, &lo, &boxes, &keep);
-    PyBuffer_Release(&boxes), PyBuffer_Release(&keep), PyBuffer_Release(&lo.view);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 static PyObject *cut_patches(const Grid *grid, const Array *levels, const Array *corners, const double *box,

@@ -122,8 +122,11 @@ def tally_points(
 ) -> bytes:
     """`keep` is 0 to leave a row out, 1 to count it, and 2 to count it as not finite."""
 
-def uncover(grid: object, level: int, lo: np.ndarray, boxes: bytes, mask: np.ndarray, /) -> None:
-    """Clear the cells of a stack's mask whose centres lie in boxes of finer levels."""
+def uncover(grid: object, level: int, lo: np.ndarray, boxes: bytearray, mask: np.ndarray, /, *globe: float) -> bytes:
+    """Clear the cells of a stack's mask that boxes of finer levels fill. It reorders the boxes.
+
+    Returns two doubles for each cell that is covered in part: its place in the mask, and its open share.
+    """
 
 def fingerprint(boxes: _Buffer, /) -> int:
     """The same for any way of cutting the same cells into boxes."""

@@ -87,8 +87,8 @@ class MeshPieces:
         """The patches that have a cell in the region, in stacks of one rank, level and shape."""
         for part in self.parts:
             for stack in stacks(self.spec, part, region, self.finer):
+                stack.globe = self.globe
                 if region is None or stack.mask.any():
-                    stack.globe = self.globe
                     yield stack
 
     def check(self, field: str) -> None:

@@ -186,10 +186,10 @@ class Stack:
 
     @property
     def cell_area(self) -> Any:
-        """The product of the spacings."""
+        """The product of the spacings, less any part of a cell that finer patches cover."""
         if self.globe:
             raise UsageError("on a mesh in degrees, `cell_area` is no area; sum `values * stack.true_area`, in m2")
-        return math.prod(self.spacing)
+        return math.prod(self.spacing) * self._selected[1]
 
     @property
     def true_area(self) -> Any:
@@ -199,7 +199,7 @@ class Stack:
         (width, height, *depth), y = self.spacing, self.centres[1]
         edges = np.stack([y - height / 2, y + height / 2])
         east, north = equal_area(np.column_stack([np.ones(edges.size), edges.ravel()]), *self.globe).T
-        return math.prod([width * east[0], np.diff(north.reshape(edges.shape), axis=0)[0], *depth])
+        return math.prod([width * east[0], np.diff(north.reshape(edges.shape), axis=0)[0], *depth, self._selected[1]])
 
     def _cells(self, axis: int) -> np.ndarray:
         shape = [self.shape[0]] + [1] * self._spec.dim
@@ -208,13 +208,22 @@ class Stack:
 
     @cached_property
     def mask(self) -> np.ndarray:
-        """True for the cells that the region selects, unless a finer patch covers them."""
+        """True for the cells that the region selects, unless finer patches cover the whole cell."""
+        return self._selected[0]
+
+    @cached_property
+    def _selected(self) -> tuple[np.ndarray, Any]:
+        """The mask, and the share of each selected cell that is open. That is the number 1 unless patches cut any."""
         region = self._region
         mask = np.ones(self.shape, bool) if region is None or self._held_by(region) else region.contains(*self.centres)
-        if self._finer:
-            mask = np.ascontiguousarray(mask)
-            _native.uncover(grid_of(self._spec).native, self.level, self.lo, self._finer, mask)
-        return mask
+        if not self._finer:
+            return mask, 1
+        mask, grid = np.ascontiguousarray(mask), grid_of(self._spec).native
+        if not (cut := _native.uncover(grid, self.level, self.lo, bytearray(self._finer), mask, *self.globe or ())):
+            return mask, 1
+        shares, (places, values) = np.ones(self.shape), np.frombuffer(cut).reshape(-1, 2).T
+        shares.flat[places.astype(np.int64)] = values
+        return mask, shares
 
     def _held_by(self, region: Region) -> bool:
         """Whether the region is a box that holds every centre."""

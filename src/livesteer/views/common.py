@@ -73,16 +73,15 @@ class Selection:
     The area proof is about `reach`, a box of finest cells around the region. Once patches that tile have accounted
     for all of it, no other patch can hold a selected cell.
 
-    Along the `placed` axes, values lie on the cells' edges. Whether a finer patch hides one depends on its cell's
-    centre, so the reach holds those centres too.
+    Along the `widened` axes it holds the whole of each selected cell, since a finer patch may cover any part of one.
     """
 
     __slots__ = ("_edges_s", "_share", "box", "cover", "edges", "needed", "reach")
 
-    def __init__(self, basis: Basis, region: Any, placed: int = 0) -> None:
+    def __init__(self, basis: Basis, region: Any, widened: int = 0) -> None:
         grid = basis.grid
         self.box, polygon = extent(grid, region)
-        x0, y0, z0, x1, y1, z1 = reach = self.reach = grid.reach(self.box, basis.nested and placed) or NOWHERE
+        x0, y0, z0, x1, y1, z1 = reach = self.reach = grid.reach(self.box, widened) or NOWHERE
         area = (x1 - x0) * (y1 - y0) * (z1 - z0)
         self.edges, self._edges_s = (polygon.edges.tobytes(), EDGE_S * len(polygon.edges)) if polygon else (b"", 0.0)
         self.cover = grid.cover(reach) if area else 0

@@ -35,15 +35,14 @@ class OverCells(Reduction):
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         basis = basis_of(spec)
         args = basis.check(self, args)
-        where, placed = condition(spec, args["where"]), 0
+        where = condition(spec, args["where"])
         if not basis.in_cells:
             field = resolve(spec, args["field"]) if "field" in args else None
             if (masks := field.masks if field else ()) or (where and where.masks):
                 where = within_masks(spec, where, masks)
             if (field and field.halved) or (where and where.halved):
                 args["staggers"] = _staggers(field, where)
-                placed = field.placed if field else 0
-        selection = Selection(basis, args["region"], placed)
+        selection = Selection(basis, args["region"], _ALL_AXES if basis.nested else 0)
         lists = args["lists"] = {"edges": selection.edges} if selection.edges else {}
         if where:
             lists["where"] = where.encoded

@@ -3,6 +3,7 @@
 The model has one array for each level of each field, over the whole domain, so copies of a shared face are alike.
 """
 
+import math
 from itertools import pairwise, product
 
 import numpy as np
@@ -49,6 +50,9 @@ class Nest(World):
             self.patches += [(level, *np.transpose(box)) for box in product(*map(pairwise, cuts))]
             lo, hi = np.sort(rng.integers(lo * ratios[level % 2], hi * ratios[level % 2], (2, axes)), 0)
             hi += 1
+        self.finest_level = np.zeros(cells * refinement[-1], int)
+        for level, lo, hi in self.patches:
+            self.finest_level[tuple(map(slice, lo * self.scales[level], hi * self.scales[level]))] = level
         self.values = {name: [self._draw(name, cells * it) for it in refinement] for name in FIELDS}
         shape = geometry.checked(None, None, coarse, None, 3, ratios, 0)
         spec = spatial_spec("sea", "mesh", fields=FIELDS, regions=None, nested=True, **shape)
@@ -80,27 +84,28 @@ class Nest(World):
     def of_patch(self, name, level, lo, hi):
         return self.values[name][level][tuple(map(slice, lo[::-1], (hi + self.more(name))[::-1]))].copy()
 
-    def shown(self):
-        """For each patch: its level, and those of its cells whose centres no finer patch holds."""
-        for level, lo, hi in self.patches:
-            cells = lo + np.array(list(np.ndindex(*hi - lo)))
-            for finer, first, end in self.patches:
-                at = (cells + 0.5) * self.scales[level] / self.scales[finer]
-                cells = cells[(finer <= level) | ((at < first) | (at >= end)).any(1)]
-            yield level, cells
+    def open_area(self, level, cell, corner):
+        """What no finer patch covers of one corner of a cell, added up from the finest cells' corners."""
+        scale = self.scales[level]
+        halves = [np.arange(it, it + size) for it, size in zip((2 * cell + corner) * scale, scale, strict=True)]
+        is_open = self.finest_level[np.ix_(*[it // 2 for it in halves])] <= level
+        sides = [np.diff(edges)[it // 2] / 2 for edges, it in zip(self.edges[-1], halves, strict=True)]
+        return (is_open * math.prod(np.ix_(*sides))).sum()
 
     def parts(self):
-        """Columns with a row for each corner of each cell that shows."""
+        """Columns with a row for each corner of each cell, unless finer patches cover all of that corner."""
         rows = []
-        for (level, cells), corner in product(self.shown(), product((0, 1), repeat=self.axes)):
+        for (level, lo, hi), corner in product(self.patches, product((0, 1), repeat=self.axes)):
+            cells = lo + np.array(list(np.ndindex(*hi - lo)))
             row = {
                 name: it[level][tuple((cells + corner * self.more(name)).T[::-1])] for name, it in self.values.items()
             }
             for key, marks, places in (("centre", self.centres, cells), ("vertex", self.edges, cells + corner)):
                 row[key] = np.column_stack([it[at] for it, at in zip(marks[level], places.T, strict=True)])
-            rows.append(row)
+            row["cell"] = np.insert(cells, 0, level, axis=1)
+            rows.append(row | {"weight": np.array([self.open_area(level, it, corner) for it in cells])})
         parts = {key: np.concatenate([row[key] for row in rows]) for key in rows[0]}
-        return parts | {"weight": np.abs(parts["vertex"] - parts["centre"]).prod(1)}
+        return {key: it[parts["weight"] > 0] for key, it in parts.items()}
 
     def holds(self, region, positions):
         return super().holds(region, np.minimum(positions, self.high - 1e-6))

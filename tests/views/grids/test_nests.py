@@ -39,7 +39,7 @@ def test_reductions_count_each_part_that_shows_once(nest):
         assert found["max"]["value"] == max(values.tolist(), default=None)
         assert found["min"]["value"] == min(values.tolist(), default=None)
         is_by_cells = FIELDS[name].association == "element" and where != "open_vertex"
-        count = spoilt.sum() / 2**nest.axes if is_by_cells else spoilt.any()
+        count = len(np.unique(parts["cell"][spoilt], axis=0)) if is_by_cells else spoilt.any()
         assert {it["nonfinite"] for it in found.values()} == {count}
 
 
