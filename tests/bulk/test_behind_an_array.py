@@ -6,7 +6,7 @@ import pytest
 import livesteer
 from livesteer.front.tokens import issue
 from tests.bulk.helpers import TIMEOUT_S
-from tests.support import unmet, wait_until
+from tests.support import wait_until
 from tests.support.bulk.scatter import OWN_CORES, SMALL, assert_holds, rain
 
 
@@ -41,7 +41,6 @@ def test_ranks_whose_agent_is_down_get_the_right_values_and_leave_no_file(start_
         assert_holds(run["water"], rain(2))
 
 
-@unmet("bug 947: a node that has no room for an array can't apply it, and the log has one order")
 def test_a_command_behind_an_array_that_a_node_cannot_store_applies(start_cluster):
     cluster = start_cluster(nodes=2, ranks=2, saltmarsh=SMALL, settings=OWN_CORES)
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:

@@ -12,6 +12,7 @@ import pytest
 from livesteer import Unavailable
 from livesteer.agent.bulk.blob_file import BlobFile
 from livesteer.model.entries import Blob
+from livesteer.tracks.spill import Spill
 from livesteer.wire import bulk, link
 
 DATA = np.random.default_rng(1).bytes(1_000_000)
@@ -45,7 +46,7 @@ def family(threads, tmp_path):
     """A parent, and a child that fetches from it meanwhile."""
     for name in ("parent", "child"):
         (tmp_path / name).mkdir()
-    parent, child = (BlobFile(BLOB, tmp_path / name, UNPACED) for name in ("parent", "child"))
+    parent, child = (BlobFile(BLOB, Spill(tmp_path / name, tmp_path, "run"), UNPACED) for name in ("parent", "child"))
     fetched = pipe(threads, lambda it: parent.serve(0, it), lambda it: (bulk.expect(it, bulk.Begin), child.receive(it)))
     return parent, child, fetched
 
@@ -58,6 +59,19 @@ def test_a_node_goes_on_from_another_source_and_its_child_never_notices(threads,
     feed(threads, parent, DATA[parent.have :] + CHECKED)
     fetched.result()
     assert [path.read_bytes() == DATA for path in tmp_path.glob(f"*/blob-{BLOB.digest}")] == [True, True]
+
+
+def test_an_array_goes_to_the_disk_if_shared_memory_has_no_room(threads, tmp_path, monkeypatch):
+    monkeypatch.setattr("livesteer.frames.room.is_short", lambda *_: True)
+    (memory := tmp_path / "node").mkdir()
+    blob_file = BlobFile(BLOB, spill := Spill(memory, tmp_path, "run"), UNPACED)
+    with pytest.raises(OSError, match="memory limit"):
+        blob_file.receive(None)
+    feed(threads, blob_file, DATA + CHECKED)
+    assert spill.find(name := f"blob-{BLOB.digest}").read_bytes() == DATA and not (memory / name).stat().st_size
+    assert not blob_file.removed
+    blob_file.drop()
+    assert not list(tmp_path.rglob("blob-*"))
 
 
 def test_one_wrong_bit_reaches_no_rank(threads, tmp_path):
@@ -82,7 +96,7 @@ def test_each_child_gets_all_the_bytes_where_the_kernel_cannot_send_a_file(threa
     parent, _, fetched = family(threads, tmp_path)
     feed(threads, parent, DATA + CHECKED)
     fetched.result()
-    second = BlobFile(BLOB, tmp_path, UNPACED)
+    second = BlobFile(BLOB, Spill(tmp_path, tmp_path, "run"), UNPACED)
     fetched = pipe(
         threads, lambda it: parent.serve(0, it), lambda it: (bulk.expect(it, bulk.Begin), second.receive(it))
     )

@@ -12,6 +12,7 @@ from livesteer.frames.control import APPLIED, ENDED, HAVE
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster, GatewayPlace
 from livesteer.model.entries import Blob, Command, Entry
+from livesteer.tracks.spill import Spill
 from livesteer.wire import codec, secure
 from tests.front.fake import until
 
@@ -35,7 +36,7 @@ async def node(tmp_path, monkeypatch):
     monkeypatch.setattr(secure, "connect_blocking", dial)
     stager, frames = Stager(Mailbox(tmp_path)), SimpleNamespace(readers=[None], least=lambda word: it.words[word])
     it = SimpleNamespace(tries=0, error=ConnectionRefusedError("no gateway"), look=look, words=Counter())
-    it.fetcher = BlobFetcher(CLUSTER, "node0", tmp_path, frames, stager, None)
+    it.fetcher = BlobFetcher(CLUSTER, "node0", Spill(tmp_path, tmp_path, "run"), frames, stager, None)
     assert stager.stage([Entry(1, codec.encode(Command("water#0", "scatter", {}, blob=BLOB)), b"")])
     yield it
     it.fetcher.close()

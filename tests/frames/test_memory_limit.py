@@ -18,6 +18,7 @@ from livesteer.agent.reports import Reporter
 from livesteer.frames import room
 from livesteer.model.entries import Blob
 from livesteer.tracks import snapshot
+from livesteer.tracks.spill import Spill
 from livesteer.tracks.tiles import USED, Tiles
 from tests.frames.job import held_bytes
 from tests.frames.scene import Scene, field
@@ -114,7 +115,11 @@ def test_uploads_and_snapshots_of_tracks_are_refused_before_they_take_a_page(job
     with pytest.raises(OSError, match="memory limit"):
         snapshot.write(job.folder / "track", snapshot.Account(1), tiles)
     with pytest.raises(OSError, match="memory limit"):
-        BlobFile(Blob(param="values", digest="d" * 64, dtype="|u1", shape=(16 * MIB,)), job.folder, None).receive(None)
+        BlobFile(
+            Blob(param="values", digest="d" * 64, dtype="|u1", shape=(16 * MIB,)),
+            Spill(job.folder, job.folder, "run"),
+            None,
+        ).receive(None)
     assert not held_bytes(job.folder)
 
 

@@ -74,13 +74,7 @@ def test_the_step_at_which_a_branch_stood_is_its_last(parent, tmp_path, ranks, o
     with livesteer.open(tmp_path / "branch") as ended:
         series = ended.series("top")
         assert (series.steps[-1], series.values[-1]) == (end, 1e6)
-        maps = [ended["water"].kept("peak", at_step=end)]
-        if "os._exit(1)" in options:  # Only closing gives a track its final map.
-            with pytest.raises(livesteer.Incomplete):
-                ended["water"].kept("plain")
-        else:
-            maps.append(ended["water"].kept("plain"))
-        for kept in maps:
+        for kept in (ended["water"].kept("peak", at_step=end), ended["water"].kept("plain")):
             assert (kept.step, kept.max().value, kept.complete) == (end, 1e6, True)
 
 

@@ -17,6 +17,7 @@ from livesteer.tracks import finals, interim, windows
 from livesteer.tracks.spill import FOLDER, Spill
 from tests.past.ponds import end, leave_only_gateways, reach
 from tests.simulator.world import Shape, World
+from tests.support.past.records import do
 from tests.support.simulator.tracks import SHAPE, Sea, begin, check, define, read
 
 FULL = Mock(side_effect=OSError(errno.ENOSPC, "full"))
@@ -154,3 +155,24 @@ def test_a_new_track_is_refused_while_the_store_has_no_room(monkeypatch):
         world.run(2)
         leave_only_gateways(world)
         check(read(user, "peak"))
+
+
+class TimedSea(Sea):
+    """It gives its model time to `apply`, so a paused step has one."""
+
+    def declare(self):
+        super().declare()
+        apply = self.steering.apply
+        self.steering.apply = lambda step, **more: apply(step, step / 10, **more)
+
+
+def test_last_kept_gives_the_paused_step_of_a_run_that_was_killed_there():
+    with World(Shape(toy=TimedSea)) as world:
+        user = begin(world, ["peak"])
+        world.run(8)
+        step = do(user, "pause", 3600).step
+        world.run(1)
+        world.job.kill()
+        world.run(3)
+        check(reply := read(user, "peak", last_kept=True))
+        assert reply.step == read(user, "peak").step == step

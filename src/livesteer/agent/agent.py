@@ -108,9 +108,7 @@ class Agent:
         # The simulation's own views need not be safe in threads.
         self._own_views = SlowViews(self.answerer, self.meter, threads=1)
         self._slow_builtin_views = SlowViews(self.answerer, self.meter, _SLOW_THREADS)
-        self._bulk = BulkPort(
-            cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer, self._stager
-        )
+        self._bulk = BulkPort(cluster, self.node, self._spill, self.frames, self.meter, self.answerer, self._stager)
         self._reporter.bulk_address = await self._bulk.start(self.listen)
         self._uplink = Uplink(
             cluster,

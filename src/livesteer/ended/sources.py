@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from livesteer.launch.claims import is_unused
 from livesteer.launch.local import load_saved
-from livesteer.log import chain, home, marks
+from livesteer.log import CommandLog, chain, home, marks
 from livesteer.log.exporting import ask_gateways
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.log.restoring import seed_path
@@ -23,6 +23,7 @@ from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.past import backups
 from livesteer.past import store as past
+from livesteer.rank.log import last_word
 
 _BACK_UP = "make a backup where they are, with `livesteer backup`, and open that"
 
@@ -54,7 +55,29 @@ async def source_at(path: Path) -> Source:
     except BaseException:
         await log.close()
         raise
+    if word := last_word.left_in(path, cluster):
+        log = await _with_last_word(log, cluster.origin, word)
     return Source(log, cluster.origin, partial(backups.reading_past, path, cluster))
+
+
+async def _with_last_word(store: Store, origin: str, word: last_word.LastWord) -> Store:
+    """A copy in memory, as the next gateway will make it. The run ended while none was there."""
+    disk = MemoryDisk()
+    try:
+        while records := await store.read(len(disk.records) + 1):
+            disk.records += records
+        disk.snapshot = await store.load_snapshot()
+    finally:
+        await store.close()
+    log = await CommandLog.open(MemoryStore(disk), origin)
+    try:
+        with suppress(BadRequest):  # A later attempt has begun.
+            await log.seal(word.seal.attempt, word.seal.step)
+            await log.list_checkpoints(word.finish.attempt, word.finish.checkpoints)
+            await log.save_outcomes(word.finish.attempt, word.finish.outcomes)
+    finally:
+        await log.close()
+    return MemoryStore(disk)
 
 
 def _of_file(path: Path) -> Source:

@@ -48,6 +48,7 @@ class TrackCopies:
         self._task: asyncio.Task[None] | None = None
         self._due_at: dict[_Key, float] = {}  # It is infinite once the final copy is stored.
         self._troubles: dict[_Key, str] = {}  # why the last try failed
+        self._looked_for: set[_Key] = set()  # Their ranks have died, and the nodes have been asked for a snapshot.
         self._trouble = ""  # It says why the nodes' offers could not be stored.
         self._unstored: list[Offer] = []  # These were left when the nodes were last asked.
         self._searched: object = None  # This is what `_situation` was when the nodes were last asked for their offers.
@@ -78,13 +79,18 @@ class TrackCopies:
         general = "the ranks ended without close()" if run_state.dead else ""
         general = general or ("" if run_state.is_whole else "not every rank is heard")
         unsaved = {f"the track {it.name!r}": general or self._trouble for it in self._left()} | {
-            f"the track {monitor.name!r}": general or self._troubles.get(key, "")
+            f"the track {monitor.name!r}": "" if self._may_be_at_rest(key) else general or self._troubles.get(key, "")
             for key, monitor in self._kept().items()
             if self._due_at.get(key) != math.inf
         }
         if not unsaved and self._kept() and run_state.is_whole and self._searched != self._situation:
             return {"the forgotten tracks": self._trouble}  # The nodes have yet to say whether they hold any.
         return {f"the track {it.name!r}": self._trouble or _OUT_OF_REACH for it in self._left_earlier()} | unsaved
+
+    def _may_be_at_rest(self, key: _Key) -> bool:
+        """Whether dead ranks may have left a snapshot of their last step, which has yet to be looked for."""
+        run_state = self._run_state
+        return run_state.dead and run_state.heard == run_state.everyone and key not in self._looked_for
 
     def refusal(self) -> str:
         has_waiting = self._left() or any([is_final for _, _, is_final in self._troubles])
@@ -139,6 +145,8 @@ class TrackCopies:
         self._due_at = {key: self._due_at.get(key, now if key[2] else first_at) for key in kept}
         self._troubles = {key: it for key, it in self._troubles.items() if key in kept}
         for key, monitor in kept.items():
+            if self._may_be_at_rest(key) and self._due_at[key] < math.inf:
+                await self._copy_from_the_dead(key, monitor)
             may_copy = run_state.is_whole and not run_state.dead and (key[2] or not run_state.vitals.paused)
             if self._due_at[key] <= now and may_copy and key[0] == run_state.attempt:
                 periods = max(bytes_of(monitor.args["shape"]) / _PERIOD_BYTES, 1.0)
@@ -150,6 +158,15 @@ class TrackCopies:
                     self._troubles[key] = str(error)
                     wait_s = _FINAL_RETRY_S if key[2] else _RETRY_S
                 self._due_at[key] = self._clock() + wait_s
+
+    async def _copy_from_the_dead(self, key: _Key, monitor: Monitor) -> None:
+        """A paused step is not stored, since the solver had not finished it."""
+        with contextlib.suppress(SteeringError):
+            sheet = await self._tracks.left_at_rest(monitor, self._clock() + _FETCH_S)
+            if sheet and not sheet.account.is_paused and monitor.closed_step is None:
+                await self._store.write(sheet, version_of(sheet.attempt, sheet.account.step, False))
+                self._due_at[key] = math.inf
+        self._looked_for = {it for it in self._looked_for if it in self._due_at} | {key}
 
     async def _copy(self, monitor: Monitor, periods: float, is_final: bool) -> None:
         run_state, attempt = self._run_state, self._run_state.attempt

@@ -76,7 +76,7 @@ class Tracks:
         """The track as it is now."""
         run_state = self._run_state
         if query.last_kept and (run_state.stuck or not run_state.is_current or self._are_ranks_gone()):
-            sheet = await self._from_store(asked, Unavailable(_NO_COPY), last_kept=True)
+            sheet = await self._last_kept(asked, deadline)
             await self._store.note_lacks(sheet, query.seen, is_last=True)
         else:
             sheet = await self._ended(asked, query.seen, deadline) or await self._newest(caller, query, asked, deadline)
@@ -212,6 +212,28 @@ class Tracks:
         if (run_state.heard | self.holders << beyond) & ~ranks:
             raise Unavailable("a node has not said which forgotten tracks it holds")
         return value
+
+    async def left_at_rest(self, monitor: Monitor, deadline: float) -> Sheet | None:
+        """The snapshot that all ranks have left of the step at which they died, if they were not stepping then."""
+        run_state = self._run_state
+        if not (run_state.dead and run_state.heard == run_state.everyone):
+            return None
+        sheet, _ = await self._collect(monitor, run_state.attempt, snapshot.AT_REST, None, deadline)
+        if not sheet or sheet.missing or sheet.account.step < run_state.step:
+            return None
+        account = sheet.account
+        if account.is_paused and not (run_state.vitals.paused and account.index >= run_state.applied):
+            return None
+        return await self._store.mended(sheet)
+
+    async def _last_kept(self, asked: api.Tracked, deadline: float) -> Sheet:
+        live = self._run_state.monitors.live.get(asked.name)
+        if live and live.kind == TRACK and asked.order in (None, live.index):
+            with contextlib.suppress(SteeringError):
+                sheet = await self.left_at_rest(live, deadline)
+                if sheet and not (sheet.account.missed or sheet.account.failed):
+                    return sheet
+        return await self._from_store(asked, Unavailable(_NO_COPY), last_kept=True)
 
     async def _newest(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         while True:

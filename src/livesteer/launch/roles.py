@@ -300,6 +300,10 @@ async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> Se
     if agent.node == cluster.nodes[0] and (cluster.layout.spares or cluster.layout.version):
         ballots = partial(agent.frames.least, control.BALLOTS)
         stack.callback(asyncio.create_task(keep_pulse(Path(role.folder), cluster, agent.node, ballots)).cancel)
+    last_words = collecting.hand_over_last_words(
+        Path(role.folder), cluster, lambda: agent.has_ended and any([it.rank == 0 for it in agent.frames.readers])
+    )
+    stack.callback(asyncio.create_task(last_words).cancel)
     in_use = _asking(lambda: count_running(agent.frames.readers) > 0)
     return Serving(f"serving node {role.node}", in_use, lambda: agent.catalogue)
 
@@ -339,6 +343,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     revocations = Revocations(Path(role.folder), cluster, front.connections.keyring, log)
     gateway.services[tree.Revoked] = revocations.answer
     await _start(gateway, stack)
+    gateway.spawn(collecting.hand_over_last_words(Path(role.folder), cluster, lambda: True))
     gateway.spawn(tell_former_gateways(Path(role.folder), cluster))
     await revocations.keep_up(role.index, gateway.spawn)
     await _start(front, stack)

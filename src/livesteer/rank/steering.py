@@ -481,6 +481,7 @@ class Steering:
                 _native.release_sigterm()
                 os.kill(self._pid, signal.SIGTERM)  # It may have come only to another rank.
             return
+        self._boundary.leave_tracks()  # The handler may never return.
         anywhere(self._comm, True)  # mpiexec may kill the other ranks as soon as one has exited.
         goes_on = True
         try:

@@ -1,6 +1,6 @@
-"""A node's place on disk, for results that no gateway has stored yet. It outlives the node's shared memory.
+"""A node's place on disk, for results that no gateway has stored yet, and for what its shared memory has no room for.
 
-    runs/RUN_ID/waiting/NODE_FOLDER/    maps, named as in shared memory, and records' answers (agent/spool.py)
+    runs/RUN_ID/waiting/NODE_FOLDER/    maps and large arrays, named as in shared memory, and records (agent/spool.py)
 
 A sound run never touches it, so a shared disk that hangs holds up no agent: a mark in shared memory says when to look.
 """
@@ -48,6 +48,10 @@ class Spill:
 
     def _is_empty(self) -> bool:
         return not any(files for _, _, files in os.walk(self.disk))
+
+    def find(self, name: str) -> Path:
+        """Of a large array. An empty file in shared memory stands for one on the disk."""
+        return (self.memory if (self.memory / name).stat().st_size else self.disk) / name
 
     def prepare(self, name: str | Path, size: int) -> Path:
         """Where so many bytes may be written under this name. Raises OSError if they would fill the disk."""

@@ -12,7 +12,6 @@ import logging
 import threading
 import time
 from functools import partial
-from pathlib import Path
 
 from livesteer.agent.bulk.blob_file import BlobFile
 from livesteer.agent.bulk.pacing import Pacer
@@ -22,6 +21,7 @@ from livesteer.frames import control
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Blob
 from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.tracks.spill import Spill
 from livesteer.wire import blobs, bulk, secure
 from livesteer.wire.bulk_port import Work
 
@@ -37,15 +37,16 @@ class BlobFetcher:
     """
 
     def __init__(
-        self, cluster: Cluster, node: str, folder: Path, frames: NodeFrames, stager: Stager, pacer: Pacer
+        self, cluster: Cluster, node: str, spill: Spill, frames: NodeFrames, stager: Stager, pacer: Pacer
     ) -> None:
-        self._cluster, self._node, self._folder, self._frames, self._pacer = cluster, node, folder, frames, pacer
+        self._cluster, self._node, self._spill, self._frames, self._pacer = cluster, node, spill, frames, pacer
         self._stager = stager
         self._files: dict[str, BlobFile] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._first = 0  # as of the last tick
-        for path in self._folder.glob("blob-*"):
-            path.unlink()
+        for path in spill.memory.glob("blob-*"):
+            for it in {path, spill.find(path.name)}:
+                it.unlink(missing_ok=True)
 
     @property
     def problem(self) -> str:
@@ -106,7 +107,7 @@ class BlobFetcher:
             if blob.digest not in self._files:
                 for earlier in [it for digest, it in self._files.items() if digest not in digests][:-1]:
                     self._drop(earlier)
-                blob_file = BlobFile(blob, self._folder, self._pacer)
+                blob_file = BlobFile(blob, self._spill, self._pacer)
                 args = blob_file, asyncio.get_running_loop()
                 threading.Thread(target=self._fetch, args=args, name="bulk", daemon=True).start()
                 self._files[blob.digest] = blob_file

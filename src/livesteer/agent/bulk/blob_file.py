@@ -7,6 +7,7 @@ where it broke off, and they can be passed on at once. If the check fails, a new
 
 from __future__ import annotations
 
+import errno
 import os
 import socket
 import threading
@@ -20,23 +21,26 @@ from livesteer.agent.bulk.pacing import Pacer
 from livesteer.frames.room import FOR_REQUESTS, room_for
 from livesteer.model.entries import Blob
 from livesteer.model.errors import Unavailable
+from livesteer.tracks.spill import Spill
 from livesteer.wire import blobs, bulk
 
 _BLOCK_BYTES = 256 << 10  # stays in a core's cache from the socket to the file
 _SENT_PER_SLICE = 4  # slices' worth of bytes that can be passed on in the time that it takes to receive one
 _DAWDLE_S = 1.0
+_NO_ROOM = errno.ENOSPC, errno.ENOMEM, errno.EDQUOT, errno.EACCES, errno.EROFS
 
 
 class BlobFile:
     """One thread calls `receive`, and any number `serve`. `_grown` guards the file and the count of its bytes."""
 
-    def __init__(self, blob: Blob, folder: Path, pacer: Pacer) -> None:
+    def __init__(self, blob: Blob, spill: Spill, pacer: Pacer) -> None:
         self.blob, self.size = blob, blobs.size_of(blob)
         self.have = 0
         self.whole = self.dropped = False
         self.trouble = ""  # why it has not come yet
         self.wanted_at = time.monotonic()
-        self._path, self._draft = folder / f"blob-{blob.digest}", folder / f"blob-draft-{blob.digest}"
+        self._spill, self._is_on_disk = spill, False
+        self._name, self._draft_name = f"blob-{blob.digest}", f"blob-draft-{blob.digest}"
         self._pacer = pacer
         self._fd: int | None = None
         self._crc = self._files = 0
@@ -51,13 +55,31 @@ class BlobFile:
     def removed(self) -> bool:
         """Whether its file has lost its name, as when shared memory is emptied, so that no rank can find it."""
         with self._grown:
+            if self._is_on_disk:
+                return self.whole and not (self._spill.memory / self._name).exists()
             return self._fd is not None and not os.fstat(self._fd).st_nlink
 
     def receive(self, stream: socket.socket) -> None:
-        """Take the bytes from `have` on. Ranks can see the file once this has returned."""
-        with room_for(self._path.parent, self.size - self.have, FOR_REQUESTS):
-            self._fill(stream)
+        """Take the bytes from `have` on. Ranks can see the file once this has returned.
+
+        If there is no room, the next try begins again in the other place: the node's disk, or its shared memory.
+        """
+        try:
+            if self._is_on_disk:
+                self._spill.prepare(self._name, self.size - self.have)
+            with room_for(self._spill.memory, 0 if self._is_on_disk else self.size - self.have, FOR_REQUESTS):
+                self._fill(stream)
+        except OSError as error:
+            if error.errno in _NO_ROOM:
+                with self._grown:
+                    self._discard()
+                    self.have, self._crc, self._is_on_disk = 0, 0, not self._is_on_disk
+            raise
         self._finish(stream)
+
+    @property
+    def _folder(self) -> Path:
+        return self._spill.disk if self._is_on_disk else self._spill.memory
 
     def _fill(self, stream: socket.socket) -> None:
         block, room = np.empty(_BLOCK_BYTES, np.uint8), 0
@@ -72,7 +94,7 @@ class BlobFile:
             crc = google_crc32c.extend(self._crc, part)
             with self._grown:
                 if os.pwrite(self._open(), part.data, self.have) != len(part):
-                    raise Unavailable("the node's shared memory is full")
+                    raise OSError(errno.ENOSPC, f"{self._folder} is full")
                 self.have, self._crc, room = self.have + len(part), crc, room - len(part)
                 if self.have % self._batch_bytes < len(part):
                     self._grown.notify_all()
@@ -121,7 +143,8 @@ class BlobFile:
         if self.dropped:
             raise Unavailable("the array is no longer wanted")
         if self._fd is None:
-            self._fd = os.open(self._draft, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666)
+            (self._folder / self._draft_name).unlink(missing_ok=True)  # An earlier agent may have left it.
+            self._fd = os.open(self._folder / self._draft_name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666)
             self._files += 1
             self._grown.notify_all()
         return self._fd
@@ -134,7 +157,9 @@ class BlobFile:
                 self._discard()
                 self.have = self._crc = 0
                 raise Unavailable(f"the bytes of {self.blob.param} that arrived don't match their checksum")
-            self._draft.rename(self._path)
+            (self._folder / self._draft_name).rename(self._folder / self._name)
+            if self._is_on_disk:
+                (self._spill.memory / self._name).touch()
             self.whole = True
             self._grown.notify_all()
 
@@ -142,5 +167,6 @@ class BlobFile:
         if self._fd is not None:
             os.close(self._fd)
             self._fd = None
-            (self._path if self.whole else self._draft).unlink(missing_ok=True)
+            for folder in {self._spill.memory, self._folder}:
+                (folder / (self._name if self.whole else self._draft_name)).unlink(missing_ok=True)
         self._grown.notify_all()

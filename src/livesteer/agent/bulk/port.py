@@ -10,7 +10,6 @@ import logging
 import socket
 from collections.abc import Iterator
 from functools import partial
-from pathlib import Path
 from typing import cast
 
 from msgspec.structs import replace
@@ -29,6 +28,7 @@ from livesteer.agent.staging import Stager
 from livesteer.frames.reader import FrameLost
 from livesteer.model.cluster import Cluster, split_address
 from livesteer.model.errors import BadRequest, SteeringError
+from livesteer.tracks.spill import Spill
 from livesteer.views.gather import KEEP, PIN
 from livesteer.wire import api, bulk, link, secure
 from livesteer.wire.bulk_port import StreamThreads, Work, lower_priority, read_opening
@@ -51,7 +51,7 @@ class BulkPort:
         self,
         cluster: Cluster,
         node: str,
-        folder: Path,
+        spill: Spill,
         frames: NodeFrames,
         meter: Meter,
         answerer: Answerer,
@@ -59,8 +59,8 @@ class BulkPort:
     ) -> None:
         self._cluster, self._node = cluster, node
         self._pacer = pacer = Pacer(meter)
-        self.holds = Holds(node, frames, meter, Reserves(frames, pacer, folder), SingleFrame(frames, answerer))
-        self._fetcher = BlobFetcher(cluster, node, folder, frames, stager, Pacer(meter, uploads=True))
+        self.holds = Holds(node, frames, meter, Reserves(frames, pacer, spill.memory), SingleFrame(frames, answerer))
+        self._fetcher = BlobFetcher(cluster, node, spill, frames, stager, Pacer(meter, uploads=True))
         self._threads = StreamThreads(STREAMS_MAX)
         answerer.services.update({PIN: self.holds.pin, KEEP: self.holds.keep})
 

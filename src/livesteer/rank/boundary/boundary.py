@@ -41,7 +41,7 @@ from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, BALLOTS
 from livesteer.frames.writer import FrameWriter
-from livesteer.model.entries import Command
+from livesteer.model.entries import TRACK, Command
 from livesteer.rank.boundary import parting
 from livesteer.rank.boundary.accounts import Accounts
 from livesteer.rank.boundary.due import Due, Frame, Situation, are_answers_due, decide, is_frame_due, may_meet
@@ -348,6 +348,10 @@ class Boundary:
         node = self.presenter.node
         with parting.watched(parting.SAVING, lambda: node is not None and node.ints[PASSED] > max(step + 1, 0)):
             self._part(parting.SAVING)
+
+    def leave_tracks(self) -> None:
+        """On the node, in case the process is about to end without closing."""
+        self._duties[TRACK].rest()
 
     def save_duties(self) -> dict[str, bytes]:
         self._is_full = True

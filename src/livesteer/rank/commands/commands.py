@@ -101,6 +101,7 @@ from livesteer.rank.phase import (
     Move,
     after,
 )
+from livesteer.tracks.spill import Spill
 from livesteer.wire import codec
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
@@ -139,7 +140,10 @@ class Commands:
         self._is_replay_with_skips = not opening.attempt and bool(script.skipped and script.entries)
         self._forks_seen = script.attempt
         self._of_format_1 = script.of_format_1
-        self.payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
+        spill = None
+        if writer and source.lookout and opening.cluster:
+            spill = Spill(writer.folder.path, source.lookout.folder, opening.cluster.run_id)
+        self.payloads = Payloads(spill, comm, source.read_blob)
         known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # Format 1's are only roughly known.
         self._fates = Fates(writer.control.receipts if writer else None, known)
         self._fates.on_overwritten = partial(source.send, opening.attempt)

@@ -22,15 +22,17 @@ import numpy as np
 from livesteer.frames.room import FOR_REQUESTS, room_for
 from livesteer.model.entries import Blob
 from livesteer.rank.collectives.comm import Communicator
+from livesteer.tracks.spill import Spill
 
+_NAME = "blob-relayed"
 _AGENTS_S = 1.0  # Agents have this long to catch up with the first.
 _BYTES_PER_S = 16 << 20  # Copying so many takes a rank about a fiftieth of its time.
 _SLICE_BYTES_MIN, _SLICE_BYTES_MAX = 256 << 10, 8 << 20
 
 
 class ArrayRelay:
-    def __init__(self, folder: Path | None, comm: Communicator) -> None:
-        self._path, self._comm = folder and folder / "blob-relayed", comm
+    def __init__(self, spill: Spill | None, comm: Communicator) -> None:
+        self._spill, self._comm = spill, comm
         self._file: FileIO | None = None  # Only a rank that lacks the arrays has one.
         # The rest is the same on all ranks.
         self._blobs: list[Blob] = []
@@ -78,20 +80,29 @@ class ArrayRelay:
 
     def _prepare(self, holds: bool, holder: int) -> bool:
         """Collective. True if the holder has the arrays, and every rank that lacks them has room for them."""
-        if not holds and self._path and self._comm.rank != holder:
-            try:
-                self._file = FileIO(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+")
-                with room_for(self._path.parent, self._starts[-1], FOR_REQUESTS):
-                    os.posix_fallocate(self._file.fileno(), 0, self._starts[-1])
-            except OSError:
-                self._close()
+        spill, size, paths = self._spill, self._starts[-1], list[Path]()
+        if not holds and spill and self._comm.rank != holder:
+            with suppress(OSError), room_for(spill.memory, size, FOR_REQUESTS):
+                self._allocate(spill.memory / _NAME, paths)
+            if not self._file:
+                with suppress(OSError):
+                    self._allocate(spill.prepare(_NAME, size), paths)
         self._comm.minimum(is_ready := np.array([float(holds or bool(self._file))]))
-        if self._path:
+        for path in paths:
             with suppress(OSError):
-                self._path.unlink()
+                path.unlink()
         if not is_ready[0]:
             self._close()
         return bool(is_ready[0])
+
+    def _allocate(self, path: Path, made: list[Path]) -> None:
+        made.append(path)
+        self._file = FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+")
+        try:
+            os.posix_fallocate(self._file.fileno(), 0, self._starts[-1])
+        except OSError:
+            self._close()
+            raise
 
     def _pass_slice(self, own: Sequence[np.ndarray], holder: int, size: int) -> None:
         place, offset = self._place, self._offset

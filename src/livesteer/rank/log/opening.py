@@ -51,6 +51,7 @@ if TYPE_CHECKING:
     from livesteer.wire import tree
 
 _INDICES_MAX = 1 << 20
+_LAST_WORD_S = 1.0  # for the run's folder
 _CHANGING_THE_PAST = (
     "To change a run's past, end its processes, run `livesteer branch NEW_DIR --take-over`, with --skip for "
     "commands to leave out, and go on in NEW_DIR. Later commands may then end differently, and alarms are tested anew"
@@ -131,6 +132,8 @@ class LogSource:
         self._skipped: set[int] = set()
         self._sender: Sender | None = None
         self._has_finished = False
+        self._last_step = 0
+        self._untaken: tree.Finish | None = None  # No gateway has answered it.
         self.run_folder: RunFolder | None = None  # until this attempt has ended the run itself
         self.lookout: Lookout | None = None  # on every rank of a steered run
         self.abandoned = False  # the simulation has left its `with` block by an exception
@@ -179,7 +182,7 @@ class LogSource:
         """Close the log, and get the entries that follow `after`, whose hash is `digest`, as far as they can be had."""
         assert self._client
         entries: list[Entry] = []
-        last = None
+        last, self._last_step = None, step
         try:
             last, self.run_folder = self._client.seal(attempt, step), None
             for entry in self._client.entries(last if after is None else after, last):
@@ -202,14 +205,30 @@ class LogSource:
 
     def finish(self, attempt: int, outcomes: list[Outcome], checkpoints: Iterable[Checkpoint] = ()) -> None:
         sender, self._sender, self._has_finished = self._sender, None, True
+        if not self._client:
+            return
+        unsent = [*(sender.close() if sender else ()), *checkpoints]
+        if self._untaken:
+            outcomes, unsent = self._untaken.outcomes + outcomes, self._untaken.checkpoints + unsent
         try:
-            if self._client:
-                self._client.finish(attempt, outcomes, [*(sender.close() if sender else ()), *checkpoints])
+            self._client.finish(attempt, outcomes, unsent)
+            self._untaken = None
         except SteeringError as error:
+            if isinstance(error, Unavailable):
+                self._leave_last_word(attempt, outcomes, unsent)
             lost = (
                 "the checkpoint may not be listed" if checkpoints else "the steps of the last commands may not be saved"
             )
             logger.warning("%s: %s", lost, error)
+
+    def _leave_last_word(self, attempt: int, outcomes: list[Outcome], checkpoints: list[Checkpoint]) -> None:
+        from livesteer.rank.log.last_word import LastWord
+        from livesteer.wire.tree import Finish, Seal
+
+        assert self._client and self.lookout
+        self._untaken = Finish(attempt, outcomes, checkpoints)
+        word = LastWord(Seal(attempt, self._last_step), self._untaken)
+        self.lookout.within(_LAST_WORD_S, partial(word.leave, self.lookout.folder, self._client.cluster))
 
     def catch_up(self, request: tree.CatchUp) -> int:
         """On rank 0 of a steered run."""

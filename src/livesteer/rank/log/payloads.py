@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Callable, Container
 from contextlib import ExitStack
-from pathlib import Path
 
 import numpy as np
 
@@ -13,19 +12,20 @@ from livesteer.model.entries import Blob, Entry
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.log.array_relay import ArrayRelay
 from livesteer.rank.log.ledger import decode_command, may_have_blobs
+from livesteer.tracks.spill import Spill
 
 
 class Payloads:
     """`read` gives rank 0 an array of a script. `skipped` are entries that will not run, and so need none."""
 
-    def __init__(self, folder: Path | None, comm: Communicator, read: Callable[[Blob], bytes]) -> None:
+    def __init__(self, spill: Spill | None, comm: Communicator, read: Callable[[Blob], bytes]) -> None:
         self.skipped: frozenset[int] = frozenset()
         self.added: Container[int] = ()  # Rank 0 has these entries' arrays too, since they run out of turn.
-        self._folder, self._comm, self._read = folder, comm, read
+        self._spill, self._comm, self._read = spill, comm, read
         self._mapped: dict[int, list[np.ndarray]] = {}  # by entry
         self._scheduled: dict[int, list[np.ndarray]] = {}  # for actions that have yet to run, by entry
         self._scripted = 0
-        self._relay = ArrayRelay(folder, comm)
+        self._relay = ArrayRelay(spill, comm)
 
     def expect_script(self, last: int) -> None:
         """Rank 0 has the arrays of the entries up to `last`, as when a run resumes, replays or ends.
@@ -47,8 +47,8 @@ class Payloads:
         has_room = np.ones(1)
         with ExitStack() as claims:
             try:
-                if self._folder:
-                    claims.enter_context(room_for(self._folder, size, FOR_REQUESTS))
+                if self._spill:
+                    claims.enter_context(room_for(self._spill.memory, size, FOR_REQUESTS))
             except OSError as error:
                 has_room[0] = not isinstance(error, NoRoom)
             self._comm.minimum(has_room)
@@ -58,10 +58,10 @@ class Payloads:
         """Map the files that the agent has staged. A mapping outlives its file and the agent, and copies on write."""
         if not blobs or index <= self._scripted or index in self.skipped or index in self.added:
             return True
-        if self._folder is None:
+        if not (spill := self._spill):
             return False
         try:
-            paths = [self._folder / f"blob-{blob.digest}" for blob in blobs]
+            paths = (spill.find(f"blob-{blob.digest}") for blob in blobs)
             self._mapped[index] = self._relay.mapped(blobs) or [np.memmap(it, np.uint8, "c") for it in paths]
         except (OSError, ValueError):
             return False
