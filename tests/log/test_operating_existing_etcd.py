@@ -78,6 +78,26 @@ def test_status_shows_a_log_that_takes_no_commands(site, etcd):
     assert code == 3 and json.loads(said)["problems"]
 
 
+def test_a_full_etcd_refuses_commands_and_takes_them_again_once_it_has_room(site):
+    _, url = site.etcd("--quota-backend-bytes", 4 << 20)
+    site.init("--etcd", url)
+    site.roles()
+    site.solver()
+    with site.connect() as run:
+        run["tally"].command("note", number=1).wait()
+        fill(url)
+        until(lambda: "quota" in str(run.status().problems), "the status does not name the quota")
+        for number in (2, 3):
+            with pytest.raises(livesteer.Overloaded, match="quota"):
+                run["tally"].command("note", number=number, timeout=2)
+        revision = ask_etcd(url, "kv/deleterange", key=b"other/", range_end=b"other0")["header"]["revision"]
+        ask_etcd(url, "kv/compaction", revision=revision, physical=True)
+        ask_etcd(url, "maintenance/defragment")
+        for alarm in ask_etcd(url, "maintenance/alarm", action="GET")["alarms"]:
+            ask_etcd(url, "maintenance/alarm", action="DEACTIVATE", **alarm)
+        assert run["tally"].command("note", number=4).wait().index == 2
+
+
 def make_certificates(site: Deployment) -> None:
     """An authority with certificates for etcd and for a client, and a client's from another authority."""
     if not shutil.which("openssl"):

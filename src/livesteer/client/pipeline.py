@@ -195,7 +195,7 @@ class Pipeline:
         gateways = self._gateways
         for order in (*self._flight, *self._waiting):
             if now >= order.deadline and not order.acked.done():
-                self._expire(order, order.setback or Unavailable(f"no answer in time ({gateways.trouble()})"))
+                self._expire(order, order.setback or Unavailable(self._why_unanswered()))
         self._advance()
         if gateways.welcome is self._outdated:
             gateways.greet()
@@ -222,6 +222,11 @@ class Pipeline:
                 self._settle(order, _doubt(order, f"{error}; look for it in the history"))
             else:
                 self._settle(order, type(error)(str(error)))
+
+    def _why_unanswered(self) -> str:
+        if self._flight and (oldest := self._flight[0]).setback and not oldest.submit.void:
+            return f"an earlier command is not settled ({oldest.setback})"
+        return f"no answer in time ({self._gateways.trouble()})"
 
     def _is_too_late(self, order: PendingCommand) -> bool:
         """Whether a gateway that was overloaded just now may not answer by the command's deadline."""

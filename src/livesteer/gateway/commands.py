@@ -68,6 +68,9 @@ class Commands:
         if is_monitor and request.seen.index > self._run_state.applied and not (request.void or self._log.sealed):
             raise Unavailable(f"this gateway has not heard that the run has applied command {request.seen.index}")
         client = client_in_log(caller.user, request.client)
+        # Unavailable would leave the command in doubt. Overloaded tells its sender that this copy can't be logged.
+        if (stoppage := self._log.store.stoppage) and not (request.void or self._log.has_answered(client, request.seq)):
+            raise Overloaded(stoppage, 1.0)
         command = body = refusal = None
         kinds: frozenset[str] = frozenset()
         self._unlogged.pop((client, request.seq), None)  # An earlier copy must not seem to have taken its name.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import math
 from collections.abc import Mapping
 from typing import TYPE_CHECKING
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 HISTORY_MAX, HISTORY_BYTES_MAX = 10_000, 8 << 20
+_POLL_S = 0.02
 
 
 async def active(log: CommandLog, run_state: RunState, past: Past) -> list[api.Active]:
@@ -36,6 +38,8 @@ async def active(log: CommandLog, run_state: RunState, past: Past) -> list[api.A
 
 async def _schedules_and_forcings(log: CommandLog, run_state: RunState) -> list[Move]:
     """A forcing also ends with its series or its object, and the log holds neither the model time nor the deletions."""
+    while not (run_state.is_current or run_state.has_no_ranks or run_state.settled):  # The gateway has just started.
+        await asyncio.sleep(_POLL_S)
     if run_state.is_current:
         keys = {it.key for it in run_state.specs.values()}
         return [it for it in log.acting(run_state.time) if it.kind != FOLLOW or it.parameter[0] in keys]

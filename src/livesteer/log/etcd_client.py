@@ -262,6 +262,8 @@ class Etcd:
                 "CommonName, and that user's role"
             )
         elif failure.code == _RESOURCE_EXHAUSTED and "space" in message:
+            if self.is_own:
+                return NoSpace(f"{message}; if the log stays at its quota, back the run up and restore it")
             return NoSpace(f"{message}; compact and defragment etcd or raise its quota, then disarm its alarm")
         return Unavailable(message)
 
