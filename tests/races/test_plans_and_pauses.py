@@ -10,7 +10,6 @@ import livesteer
 from livesteer.compat.rules import CURRENT
 from tests.races.support import steer
 from tests.simulator.toy import Toy
-from tests.support import unmet
 from tests.support.races.plans_and_pauses import Forced, Tidal
 from tests.support.races.resumes import resume_to
 from tests.support.races.schedules import Timed, done, run_to
@@ -206,7 +205,7 @@ class Hardy(Timed):
 
     def declare(self):
         super().declare()
-        self.raised = []
+        self.raised, self.errors = [], []
         self.sea = self.steering.parameters(
             "sea", effects=("dt",), tide=livesteer.Param(0.0), gate=livesteer.Param(0.0)
         )
@@ -216,8 +215,9 @@ class Hardy(Timed):
         def applying(step, *time, **last):
             try:
                 return apply(step, *time, **last)
-            except (ValueError, KeyError, KeyboardInterrupt, livesteer.UsageError):
+            except (ValueError, KeyError, KeyboardInterrupt, livesteer.UsageError) as error:
                 self.raised.append(step)
+                self.errors.append(error)
                 return frozenset()
 
         self.steering.apply = applying
@@ -258,17 +258,17 @@ def test_no_pause_puts_off_an_interrupt_in_a_reaction(boot, monkeypatch, errors_
     world.until(lambda: all(it.raised == [step] for it in world.job.ranks), "the error is still held")
 
 
-@unmet("bug 1267: only a step's first error is raised")
 def test_a_later_error_of_a_pause_reaches_the_solver(boot, monkeypatch):
     world = boot(toy=Hardy)
     user = world.user("ann").ready()
     step = done(user, lambda run: run.pause(3600)).step
-    for error in (ValueError, KeyError):
+    for error in (ValueError, KeyError, KeyError):
         monkeypatch.setattr(Hardy, "error", error)
         steer(user, "sea", "set", tide=-1)
     done(user, lambda run: run.proceed())
     run_to(world, step + 3)
-    assert len(world.job.ranks[1].raised) == 2
+    [error] = world.job.ranks[1].errors
+    assert type(error) is ValueError and ["KeyError" in it for it in error.__notes__] == [True]
 
 
 def test_a_series_whose_reaction_raises_fails_no_set(boot):

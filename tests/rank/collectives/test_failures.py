@@ -18,6 +18,7 @@ def test_ranks_that_stay_in_failed_code_are_named_in_the_status_and_not_ended(st
         ticket = run["knobs"].command(command)
         try:
             wait_until(is_named)
+            assert any("--take-over --skip" in it for it in run.status().problems)  # A resume refuses `skip`.
         finally:
             (tmp_path / "free").touch()
         outcome = ticket.wait()

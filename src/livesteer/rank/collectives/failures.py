@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import os
 import signal
 from collections.abc import Callable
@@ -11,7 +12,9 @@ from livesteer.model.errors import UsageError
 from livesteer.rank.collectives.comm import Communicator, from_first
 
 _ERROR_CHARS_MAX = 1000
+_NOTES_MAX = 20
 _PATIENCE_S = 60.0
+logger = logging.getLogger(__name__)
 
 
 class Failures:
@@ -23,9 +26,13 @@ class Failures:
         self._watchdog: Timer | None = None
 
     def hold(self, failure: BaseException, spoils: bool = False) -> None:
-        """The first is kept, except that an exit goes before any error."""
-        if self.held is None or not (self.is_exit or isinstance(failure, Exception)):
+        """The first is raised, except that an exit goes before any error. The others are logged, and are its notes."""
+        if self.held is None:
             self.held = failure
+        elif failure is not self.held:
+            if not (self.is_exit or isinstance(failure, Exception)):
+                self.held, failure = failure, self.held
+            self._note(self.held, failure)
         if spoils:
             self.spoiled = f"a write broke off on rank {self._comm.rank}, so resume from a checkpoint ({failure!r})"
 
@@ -59,12 +66,21 @@ class Failures:
             self.held = None
             raise failure
 
+    @staticmethod
+    def _note(raised: BaseException, other: BaseException) -> None:
+        """An error that comes again, as at each command of a long pause, is given once."""
+        note, notes = f"a command's code has also raised {describe(other)}", getattr(raised, "__notes__", ())
+        if note not in notes:
+            logger.warning("%s", note)
+            if len(notes) < _NOTES_MAX:
+                raised.add_note(note)
+
     def _say_waiting(self, error: str) -> None:
         """Slow ranks look just like stuck ones from here, so whether to end the job is left to its owner."""
         self.report(
             f"a command's code raised on rank {self._comm.rank} ({error}), and other ranks had not left it "
-            f"{_PATIENCE_S:.0f} s later. If they are waiting in a collective call, end the job, and resume from a "
-            "checkpoint with skip for that command"
+            f"{_PATIENCE_S:.0f} s later. If they are waiting in a collective call, end the job. A resume would "
+            "repeat that command, so leave it out with `livesteer branch NEW_DIR --take-over --skip INDEX`"
         )
 
 
