@@ -41,6 +41,8 @@ class Rules:
         self.resends_old_values = self.ends_failed_series = number >= 7
         # A BMI model is sent only the cells that have changed, and its refusal of a series' value fails no command.
         self.sends_changed_cells = self.lists_refused_series = number >= 7
+        # A reaction's edit of a buffer that the getter then fills again fails its command.
+        self.finds_refills = number >= 7
         # A BMI grid that has moved takes no write.
         self.refuses_moved_grids = number >= 7
         # The ranks' tallies of what a write has lost are added up, and a group's gathers are tested before it runs.

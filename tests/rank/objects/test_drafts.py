@@ -346,7 +346,15 @@ def test_a_reaction_that_edits_the_solvers_own_array_calls_no_setter():
 
 
 def test_a_reaction_that_fills_the_buffer_itself_is_not_overruled():
+    """If it ends with the old values, it looks like one that has lost its edit, so only its values are assured."""
+
     def fill_and_halve(target, q):
         q["age"] = GETTERS["refilled"](q) / 2
 
-    assert react("refilled", announce, double, fill_and_halve) == [5, 5, 5]
+    assert react("refilled", announce, double, double, fill_and_halve) == [10, 10, 10]
+    assert react("refilled", announce, double, fill_and_halve, fate="failed") == [5, 5, 5]
+    assert react("refilled", announce, double, fill_and_halve, rules=6) == [5, 5, 5]
+
+
+def test_an_edit_of_a_reused_buffer_fails_its_command_from_format_7():
+    assert react("refilled", edit, fate="failed") == react("refilled", edit, rules=6) == [5, 5, 5]

@@ -485,8 +485,11 @@ class Fielded(Steerable):
         """What `edit` gives. With a setter, a handler's edits of a field share one copy, so none undoes another."""
         bindings, setter = self._bindings, self.bound[field].setter
         if not bindings.handling:
-            if setter and bindings.doubts is not None and bindings.rules.compares_drafts and arrays.is_a_copy():
-                bindings.doubts.append(partial(self._why_unstored, field, arrays))
+            if setter and bindings.doubts is not None and bindings.rules.compares_drafts:
+                if arrays.is_a_copy():
+                    bindings.doubts.append(partial(self._why_unstored, field, arrays))
+                elif bindings.rules.finds_refills:
+                    bindings.doubts.append(partial(self._why_refilled, field, arrays, arrays.cells()))
             return arrays.as_given()
         if not setter:
             values, finish = arrays.open_edit()
@@ -508,6 +511,17 @@ class Fielded(Steerable):
             return str(error)
         is_stored = getattr(now, "shape", None) == copy.shape and not len(changes(now.cells(), copy.cells()))
         return "" if is_stored else str(self.misfit(field, _UNSTORED))
+
+    def _why_refilled(self, field: str, given: DeviceArrays, before: np.ndarray) -> str:
+        """A getter that reuses a buffer looks like one that gives the solver's own array, until it undoes an edit."""
+        if self.is_deleted or not len(edited := changes(before, given.cells())):
+            return ""
+        try:
+            now = self._read(field)
+        except UsageError as error:
+            return str(error)
+        is_undone = getattr(now, "shape", None) == given.shape and not len(changes(before[edited], now.cells()[edited]))
+        return str(self.misfit(field, _UNSTORED)) if is_undone else ""
 
     def _finish_write(self, field: str, table: Layout | Rows | Topology | None, finish: Finish) -> None:
         """A write in place gives its `table`. It isn't looked at again after a regrid, which may free its array."""
