@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
@@ -13,6 +14,7 @@ from livesteer.model.cluster import Cluster, load_cluster, problem_file
 from livesteer.model.errors import UsageError
 
 _GATEWAY, _FOLDER, _RUN, _OPEN, _PROBLEM = "live gateway", "folder", "run", "open", "problem"
+_DELETIONS, _DELETIONS_PATH = "deletions", re.compile(rb"runs/[\w-]+/deletions/-?\d+-\d+")
 _KINDS = {"budget": float, "budget_id": str, "store_bytes": int, "allow_pause": bool}
 
 
@@ -22,6 +24,9 @@ def pack_settings(path: Path, folder: Path, cluster: Cluster, is_live: bool, has
     rows += [(_FOLDER, os.fsencode(folder.absolute())), (_RUN, cluster.run_id), (_OPEN, not has_ended)]
     with suppress(OSError):
         rows.append((_PROBLEM, problem_file(folder, cluster.run_id).read_bytes()))
+    for note in folder.glob("runs/*/deletions/*"):
+        with suppress(OSError):
+            rows.append((_DELETIONS, os.fsencode(note.relative_to(folder)) + b"\n" + note.read_bytes()))
     with closing(sqlite3.connect(f"{path.as_uri()}?vfs=unix-none", uri=True)) as database, database:
         database.execute("CREATE TABLE settings (name TEXT, value)")
         database.executemany("INSERT INTO settings VALUES (?, ?)", rows)
@@ -49,10 +54,15 @@ def was_open(path: Path) -> bool:
     return any(_values(path, _OPEN))
 
 
-def unpack_problem(path: Path, folder: Path, run_id: str) -> None:
-    """The note with which a branch that starts from the beginning is compared."""
+def unpack_notes(path: Path, folder: Path, run_id: str) -> None:
+    """The ranks' notes: of the problem (rank/commands/problem.py), and of deletions (rank/log/deletions.py)."""
     for note in _values(path, _PROBLEM):
         problem_file(folder, run_id).write_bytes(note)
+    for name, _, note in [it.partition(b"\n") for it in _values(path, _DELETIONS)]:
+        if _DELETIONS_PATH.fullmatch(name) and not (file := folder / name.decode()).exists():
+            for parent in file.parents[2::-1]:
+                parent.mkdir(0o700, exist_ok=True)
+            file.write_bytes(note)
 
 
 def run_in(path: Path) -> str:

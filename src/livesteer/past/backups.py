@@ -20,7 +20,7 @@ from livesteer.log.disk import sync_folder, sync_tree
 from livesteer.log.home import holds_end
 from livesteer.log.marks import only_copied
 from livesteer.log.restoring import seed_path
-from livesteer.log.settings import unpack_problem
+from livesteer.log.settings import unpack_notes
 from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Unavailable, UsageError
@@ -189,8 +189,8 @@ def _shares_in(backup: Path) -> Iterator[tuple[str, bytes]]:
 
 
 def unpack_shares(backup: Path, folder: Path, run_id: str) -> None:
-    """It unpacks the note of the run's problem too."""
-    unpack_problem(backup, folder, run_id)
+    """It unpacks the ranks' notes too."""
+    unpack_notes(backup, folder, run_id)
     home = shares.home_in(folder, run_id)
     for name, data in _shares_in(backup):
         if not shares.read(home / name):

@@ -3,6 +3,7 @@
 A resumed solver never repeats a `delete` that came between its checkpoint and the next step. What it then declares
 looks just like the checkpoint's object. So if such a deletion leaves a schedule or series without its object, and the
 run goes on, rank 0 notes that in the run's folder. An attempt from there in which the object is still there stops.
+Backups and branches carry the notes (log/settings.py).
 
     runs/RUN_ID/deletions/STEP-INDEX    the keys of the deleted objects, as JSON
 """
