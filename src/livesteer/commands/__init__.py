@@ -153,6 +153,8 @@ def prepare(
         return {} if uploads and not args else _new_values(spec, declared, args), command.effects
     if is_write:
         params.check_writable(args.get("region"))
+        if isinstance(args.get("value"), bool | np.bool_) and _is_boolean(spec, args.get("field")):
+            args = args | {"value": float(args["value"])}
     line = params.line_in(spec, args.get("region")) if is_write and not is_array else None
     checked = params.check(spec, declared, args | {"region": None} if line else args)
     for key, param in declared.items():
@@ -208,6 +210,10 @@ def prepare(
     if "values" not in shapes:
         _check_values(checked.get("how", name), checked["field"], field, checked["values" if is_array else "value"])
     return checked, tuple(dict.fromkeys((*command.effects, *field.effects)))
+
+
+def _is_boolean(spec: ObjectSpec, field: Any) -> bool:
+    return isinstance(field, str) and field in spec.fields and np.dtype(spec.fields[field].dtype) == bool
 
 
 def check_blob(

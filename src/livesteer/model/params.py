@@ -18,7 +18,7 @@ from livesteer.model.coordinates import NUMBERS, box, brief, coordinates
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.region import Everywhere, Line, Point, Region
 from livesteer.model.spec import ObjectSpec, Param, ParamType
-from livesteer.model.walls import holding_walls
+from livesteer.model.walls import holding_walls, reaching_last_faces
 
 TEXT_CHARS_MAX = 4096
 ARRAY_ITEMS_MAX = 1 << 21
@@ -298,7 +298,9 @@ def drawn_region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
 
 def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
     wire = drawn_region(spec, name, param, value)
-    return holding_walls(spec, wire) if spec.traits.on_walls else wire
+    if spec.traits.on_walls:
+        return holding_walls(spec, wire)
+    return reaching_last_faces(spec, wire) if spec.traits.boxes and isinstance(wire, list) else wire
 
 
 def across_row(box: Any) -> Any:

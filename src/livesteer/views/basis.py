@@ -21,6 +21,7 @@ from livesteer.model.outlines import is_nested
 from livesteer.model.params import SAMPLES_MAX, check, check_box
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import View
+from livesteer.model.walls import reaching_last_faces
 from livesteer.views import formats
 
 _KEPT_MAX = 256
@@ -75,6 +76,8 @@ class Basis:
                 return check(self.spec, view.params, args)
             if (domain := self.spec.domain)[0] > box[0] or box[dim] > domain[dim]:
                 check_box(self.spec, view.params, "region", box)
+            if not self.in_cells:
+                checked["region"] = reaching_last_faces(self.spec, box)
         return checked
 
     def _make_plain(self, view: View) -> Any:
