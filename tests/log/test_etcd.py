@@ -104,6 +104,7 @@ async def test_a_full_etcd_acks_nothing_until_it_has_room(small_etcd_url, tmp_pa
             await etcd.call("kv/put", {"key": b"other", "value": os.urandom(500_000)})
     with pytest.raises(Unavailable, match="quota"):
         await log.submit(command("a", 2))
+    assert "quota" in log.store.stoppage
     answer = msgspec.json.decode(await etcd.call("kv/deleterange", {"key": b"other"}))
     await etcd.call("kv/compaction", {"revision": answer["header"]["revision"], "physical": True})
     await etcd.call("maintenance/defragment", {})

@@ -124,6 +124,7 @@ class Etcd:
         self._preferred = first % len(self.endpoints)
         self.commit_s = 0.0  # of the disks that a write waits for; each copy that is sent again costs them a sync
         self.on_late: Callable[[], None] = lambda: None  # It is called whenever a request has had no answer in time.
+        self.on_full: Callable[[], None] = lambda: None
         self._headers: dict[str, str] = {}
         self._watching: aiohttp.ClientResponse | None = None
         self._grpc: Grpc | None = None
@@ -262,6 +263,7 @@ class Etcd:
                 "CommonName, and that user's role"
             )
         elif failure.code == _RESOURCE_EXHAUSTED and "space" in message:
+            self.on_full()
             if self.is_own:
                 return NoSpace(f"{message}; if the log stays at its quota, back the run up and restore it")
             return NoSpace(f"{message}; compact and defragment etcd or raise its quota, then disarm its alarm")

@@ -15,6 +15,7 @@ from contextlib import suppress
 import aiohttp
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.log.etcd_client import Etcd
 from livesteer.log.store import AILING_SYNC_S, SLOW_SYNC_S
@@ -79,7 +80,7 @@ class Health:
         self._etcd = etcd
         self._members = [_Member() for _ in etcd.endpoints]
         self._hurried_until = 0.0
-        etcd.on_late = self._hurry
+        etcd.on_late, etcd.on_full = self._hurry, self._note_full
 
     @property
     def ailments(self) -> list[str]:
@@ -105,6 +106,11 @@ class Health:
 
     async def follow(self) -> None:
         await asyncio.gather(*map(self._follow, range(len(self._members))))
+
+    def _note_full(self) -> None:
+        """A request has met the quota, which the members' next answers will confirm or take back."""
+        for member in self._members:
+            member.status = replace(member.status, errors=["NOSPACE"])
 
     def _hurry(self) -> None:
         if self._etcd.is_own:
