@@ -21,6 +21,7 @@ from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
 
 ROWS_SHOWN_MAX = 40
+RUN_IDS = ("run_id", "parent_run_id")
 _WORKED_OUT = ("program", "extent", "form", "reads", "calls", "space", "witness", "budget", "until")  # by a gateway
 NAMES_SHOWN_MAX = 8
 PIPE_COLUMNS = 10_000  # so that a line is never folded for grep
@@ -47,7 +48,7 @@ def print_json(value: Any) -> None:
 
 
 def reply_fields(reply: Reply) -> dict[str, Any]:
-    names = ("attempt", "step", "time", "index", "result", "missing", "ended", "complete")
+    names = ("attempt", "step", "time", "index", "result", "missing", "ended", "complete", *RUN_IDS)
     return {"type": "Reply"} | {name: getattr(reply, name) for name in names}
 
 
@@ -236,6 +237,7 @@ def save(reply: Reply, path: Path) -> None:
     from livesteer.export.files import same_numbers, write_whole
 
     arrays = {"step": reply.step, "time": reply.time, "attempt": reply.attempt, "complete": reply.complete}
+    arrays |= {name: getattr(reply, name) for name in RUN_IDS}
     taken = {*arrays, "file", "allow_pickle"}
     for name, item in reply.result.items():
         parts = {f"{name}.{key}": part for key, part in item.items()} if isinstance(item, dict) else {name: item}

@@ -83,7 +83,7 @@ def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -
         found.save(out, overwrite=True)
     if as_json:
         names = ("attempt", "steps", "times", "values", "gaps", "dropped_before", "unit", "columns", "order", "earlier")
-        fields = {it: getattr(found, it) for it in names} | {
+        fields = {it: getattr(found, it) for it in (*names, *output.RUN_IDS)} | {
             "mask": getattr(found.values, "mask", None),
             "ids": found.ids,
         }

@@ -78,12 +78,13 @@ class Reply:
         """Of a picture, as GeoJSON with a `save`: the polygons above each level, or the `lines` at it."""
         from livesteer.client import meanings
         from livesteer.export.contours import contours
+        from livesteer.export.fields import run_attrs
 
         meanings.check("levels", levels, self.result.get("unit", ""))
         if (self.args.get("axis") or "z") != "z":
             raise BadRequest("an upright plane is on no map, so it has no contours")
         facts = {"field": self.args.get("field") or self.view, "step": self.step, "time": self.time}
-        return contours(self.spec, self.result, levels, lines, facts | {"complete": self.complete})
+        return contours(self.spec, self.result, levels, lines, facts | {"complete": self.complete} | run_attrs(self))
 
     def __getattr__(self, name: str) -> Any:
         result = self.__dict__.get("result", {})

@@ -79,7 +79,20 @@ class Conversation:
 
     def _note(self, respond: Callable[[Any], None], response: Any) -> None:
         self._seen = self._seen.after(response)
-        respond(response)
+        respond(self.naming_run(response))
+
+    def naming_run(self, response: Any) -> Any:
+        """A copy with the run's ids. Python clients fill those in themselves, and may be sent the same object."""
+        if isinstance(response, api.Reply | api.Series):
+            gateway = self.all.gateway
+            response = replace(response, run_id=gateway.cluster.run_id, parent_run_id=gateway.log.parent)
+        if isinstance(response, api.Replies):
+            return replace(response, replies=list(map(self.naming_run, response.replies)))
+        if isinstance(response, api.Recorded):
+            return replace(response, reply=self.naming_run(response.reply))
+        if isinstance(response, api.Series) and response.newest:
+            return replace(response, newest=self.naming_run(response.newest))
+        return response
 
     def pass_on(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
         """Pass a request of `size` bytes to the gateway, if this client may make another."""

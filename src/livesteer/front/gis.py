@@ -113,7 +113,8 @@ class GisRoutes:
             with http.reserved(connection, 2 * kept.value.nbytes, exists=True):
                 reply = await self._trace(partial(kept.answer, view, args), options) if view else kept
         facts = reply.attempt, reply.step, reply.time, reply.index, reply.result, reply.missing, reply.ended
-        return await http.with_arrays(request, text.fields(api.Reply(0, *facts)) | {"complete": reply.complete})
+        answer = http.conversation_of(request).naming_run(api.Reply(0, *facts))
+        return await http.with_arrays(request, text.fields(answer) | {"complete": reply.complete})
 
     async def _trace(self, work: Callable[[Callable[[], None]], Any], options: http.Options) -> Any:
         """Runs long work in a thread. It is given a check, which raises once its time is up or its sender has gone."""

@@ -42,7 +42,8 @@ class Lines:
         if not (line := update.encodings.get(Lines)):
             if isinstance(reply, api.Reply) and array_bytes(reply.result) > _ARRAY_BYTES_MAX:
                 raise ValueError("its arrays are over 1 MiB; ask for less, or subscribe over the WebSocket")
-            line = update.encodings[Lines] = text.to_json(text.fields(reply) | {"complete": not shown.missing})[1:]
+            fields = text.fields(self._conversation.naming_run(reply)) | {"complete": not shown.missing}
+            line = update.encodings[Lines] = text.to_json(fields)[1:]
             update.size += len(line)
         self._conversation.note_step(shown.attempt, shown.step)
         return self._framed(b'{"skipped":%d,' % updates.skipped(shown, subscriber.last, subscriber.request.every), line)
