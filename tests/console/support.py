@@ -16,6 +16,14 @@ Flat = tuple[float, float]
 
 SALTMARSH = ["--patches", "64", "--patch-size", "8", "--work", "20", "--regrid-every", "1"]
 MARGIN = {"left": 62, "top": 12, "right": 96, "bottom": 34}
+NOTE_TEXTS = """() => {
+    const { fillText } = CanvasRenderingContext2D.prototype;
+    window.written = [];
+    CanvasRenderingContext2D.prototype.fillText = function (text, ...rest) {
+        if (!this.canvas.isConnected) written.push(text);
+        fillText.call(this, text, ...rest);
+    };
+}"""
 
 
 def send_again(page: Page, cluster: LocalCluster, token: str, request: dict[str, object]) -> dict[str, object]:
@@ -29,6 +37,12 @@ def send_again(page: Page, cluster: LocalCluster, token: str, request: dict[str,
     with page.context.browser.new_context() as elsewhere:
         (tab := elsewhere.new_page()).goto(cluster.urls[0])
         return tab.evaluate(script, [{"type": "Login", "id": 1, "token": token}, request])
+
+
+def words_in_picture(console, within):
+    console.page.evaluate(NOTE_TEXTS)
+    console.save(within, "PNG")
+    return " ".join(console.page.evaluate("written"))
 
 
 @dataclass

@@ -7,20 +7,12 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from tests.console.support import SALTMARSH, Console
+from tests.console.support import SALTMARSH, Console, words_in_picture
 from tests.system.support import wait_for_step
 
 LAST = "figure:last-of-type"
 ACROSS = [(500, 500), (11500, 500), (11500, 7500), (500, 7500)]
 MAPS = ("water", "window", {"field": "depth", "shape": (4, 6)})
-NOTE_TEXTS = """() => {
-    const { fillText } = CanvasRenderingContext2D.prototype;
-    window.written = [];
-    CanvasRenderingContext2D.prototype.fillText = function (text, ...rest) {
-        if (!this.canvas.isConnected) written.push(text);
-        fillText.call(this, text, ...rest);
-    };
-}"""
 
 
 @pytest.fixture
@@ -38,12 +30,6 @@ def run(cluster):
 @pytest.fixture
 def console(cluster, page):
     return Console(page).open(cluster)
-
-
-def words_in_picture(console, within):
-    console.page.evaluate(NOTE_TEXTS)
-    console.save(within, "PNG")
-    return " ".join(console.page.evaluate("written"))
 
 
 def test_pause_and_advance_leave_an_answer_its_step_and_its_missing_node(cluster, console, page):

@@ -116,6 +116,7 @@ class ConsoleRoutes:
 
     async def _contours(self, request: web.Request) -> web.StreamResponse:
         from livesteer.export.contours import contours
+        from livesteer.export.fields import run_attrs
 
         asked = await _read(request, Picture)
         spec, (left, bottom, right, top) = self._gateway.run_state.spec(asked.object), asked.extent
@@ -124,6 +125,7 @@ class ConsoleRoutes:
         value = np.frombuffer(asked.data, "<f8").reshape(-1, asked.columns)
         picture = {"value": value, "extent": asked.extent, "unit": asked.unit}
         facts = {name: getattr(asked, name) for name in ("field", "step", "time", "complete")}
+        facts |= run_attrs(http.connection_of(request).all.welcome(0, http.caller_of(request)))
         if asked.note:
             facts["note"] = asked.note
 

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import struct
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 from aiohttp import WSMsgType, web
+from msgspec import Struct
 
 from livesteer.front import sessions, text
 from livesteer.front.connections import Connection
@@ -22,9 +24,30 @@ MESSAGE_BYTES_MAX = 1 << 20
 HEARTBEAT_S = 30.0
 _FRAMING_BYTES = 256  # a high guess
 _ECHO = b"echo"
+_LISTED_MAX = 12
+
+
+class Indices(Struct):
+    first: list[int]
+    total: int
+
+    @classmethod
+    def of(cls, indices: Sequence[int]) -> Indices:
+        return cls(list(indices[:_LISTED_MAX]), len(indices))
+
+
+class Branch(Struct):
+    """How a run differs from its parent."""
+
+    skipped: Indices
+    added: Indices
+    until_step: int | None
+    until_time: float | None
+    takes_over: bool
 
 
 class Session(api.Session):
+    branch: Branch | None = None
     key: str = ""  # The page logs in with this from now on.
     lasting_key: str = ""  # Over HTTPS it uses this, if it has given a token.
     receipt: str = ""
@@ -98,7 +121,7 @@ class Browser(Exchange):
             return (), 0
         float32 = request.float32 and not _has_tolerance(request)
         if not (encoded := update.encodings.get((Browser, float32))):
-            before, rest, binary = text.to_update_frame(update.response, float32)
+            before, rest, binary = text.to_update_frame(self.naming_run(update.response), float32)
             size = len(before) + len(text.stamp(0, 0)) + sum(map(len, rest))
             before = _head(WSMsgType.BINARY if binary else WSMsgType.TEXT, size) + before
             encoded = update.encodings[Browser, float32] = before, rest, size
@@ -126,7 +149,14 @@ class Browser(Exchange):
             lasting_key=issuer.key(holder, is_lasting=True) if has_token else "",
             receipt=issuer.receipt(holder.session),
             traits=_TRAITS,
+            branch=self._branch(),
         )
+
+    def _branch(self) -> Branch | None:
+        log = self.all.gateway.log
+        if not (it := log.branching):
+            return None
+        return Branch(Indices.of(log.skipped), Indices.of(log.added), it.until_step, it.until_time, it.takes_over)
 
 
 def _head(kind: WSMsgType, size: int) -> bytes:

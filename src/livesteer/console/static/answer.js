@@ -7,7 +7,7 @@ import { byId, describe, make, sheet, surface } from "./dom.js";
 import { brief, clip, count, moment, number, sentences, shortfall, withUnit } from "./format.js";
 import { paintAxes, paintColourBar } from "./paint.js";
 import { Plane } from "./plane.js";
-import { factsOf, isLine, isWindow, profileOf, tableOf } from "./results.js";
+import { factsOf, isBuiltinView, isLine, isWindow, profileOf, tableOf } from "./results.js";
 import { noted, saveButtons, stamped, totalIfCut } from "./save.js";
 
 const ROWS_MAX = 100;
@@ -34,7 +34,7 @@ export class Answer {
     const [table, list] = [tableOf(answer), make("dl")];
     const facts = [...factsOf(answer), ...summary(answer)];
     const words = facts.map(([name, value, unit]) => [
-      name,
+      name === "plain" && isBuiltinView(spec, view) ? "unweighted sum" : name,
       `${brief(value, Array.isArray(value) ? 10 : 7)} ${value === null ? "" : unit}`.trim(),
     ]);
     const paint = isWindow(reply.result) ? paintWindow : isLine(reply.result) ? paintProfile : null;
@@ -42,9 +42,12 @@ export class Answer {
     const rows = table && !paint ? firstRows(table) : [];
     const cut = table ? totalIfCut(table, reply) : [];
     if (args.region && !table) cut.push(["region", args.region]);
+    if (args.field && !table) cut.push(["field", args.field]);
+    if (args.where) cut.push(["where", args.where]);
     const placed = [args.field, ...["at", "start", "via", "end", "region"].map((name) => args[name])]
       .filter(Boolean)
       .map((it) => brief(it));
+    if (args.where) placed.push(`where ${args.where}`);
     const buttons = saveButtons({
       name: () => `${clip([spec.name, view, ...placed].join(" "), 120)} step ${reply.step}`,
       table: () => noted(stamped(table ?? factTable(facts), reply, withUnit("time", spec.time_unit), cut), note),

@@ -11,6 +11,9 @@ import { clip } from "./format.js";
 import { encode } from "./wire.js";
 
 const OVERRIDE = "; give override";
+const ENTRIES_MAX = 16; // that a refusal names
+const ON_TOP = "Look again. If you then press Send, yours goes on top.";
+const MAY_BE_MORE = `These are the oldest ${ENTRIES_MAX}, and History may have later ones. Send shows you those, before yours goes on top.`;
 
 const takesOverride = ({ message }) => message.includes(OVERRIDE);
 const usersOf = ({ entries }) => clip([...new Set(entries.map(({ command }) => command.user))].join(", "), 80);
@@ -56,7 +59,7 @@ export class Conflicts {
     for (const text of regions) this.#ofRegions.set(text, older(this.#ofRegions.get(text), basis));
   }
 
-  /** Part of a Submit. A user's own commands, from any tab or script, are never in their way. */
+  /** Part of a Submit. A user's own commands, from a script or any tab at this address, are never in their way. */
   guard(place, regions) {
     const first = regions.map((text) => this.#ofRegions.get(text)).reduce(older, this.#basis);
     const { index, attempt, step, time } = this.#moved?.place === place ? this.#moved : first;
@@ -88,7 +91,7 @@ export class Conflicts {
     const rows = [...rowsOf(entries).values()];
     const list = make("ol", {}, ...rows.map((row) => rowElement(row, timeUnit, this.link.status)));
     for (const waiting of list.querySelectorAll(".end.warn")) waiting.remove(); // This list doesn't follow outcomes.
-    const advice = isForced ? [] : [make("p", {}, "Look again. If you then press Send, yours goes on top.")];
+    const advice = isForced ? [] : [make("p", {}, entries.length < ENTRIES_MAX ? ON_TOP : MAY_BE_MORE)];
     byId("conflict").replaceChildren(list, ...advice);
     byId("conflict").hidden = false;
     byId("override").hidden = !isForced || isEdited;

@@ -27,6 +27,22 @@ export function say(element, text, tone = "") {
   Object.assign(element, { className: tone, hidden: !text });
 }
 
+/** Returns what `show` does. If that throws, the page names `what`, and goes on with `fallback` in its place. */
+export function apart(what, show, fallback) {
+  try {
+    return show();
+  } catch (error) {
+    const notice = byId("page-problem");
+    const words = `${what} can't be shown: ${error.message}.`;
+    if (notice.textContent !== words) reportError(error);
+    say(notice, words);
+    addEventListener("click", forgetProblem, { capture: true, once: true });
+    return fallback;
+  }
+}
+
+const forgetProblem = () => say(byId("page-problem"), "");
+
 /** A canvas for a picture that is saved, and not shown. */
 export const sheet = () => make("canvas", { size: [900, 520] });
 export const sizeOf = (canvas) => canvas.size ?? [canvas.clientWidth, canvas.clientHeight];

@@ -2,9 +2,9 @@
 //
 // A row is {own, action}: the entry's record, and for a schedule that of its action.
 
-import { make } from "./dom.js";
+import { apart, make } from "./dom.js";
 import { EVERY_DIGIT, count, quantity, rankList } from "./format.js";
-import { catchingUp } from "./health.js";
+import { catchingUp, repeater } from "./health.js";
 import { outline } from "./inputs.js";
 import { argumentWords, orderWords } from "./orders.js";
 import { encode } from "./wire.js";
@@ -18,7 +18,7 @@ let declared = []; // the run's objects
 
 export const declare = (objects) => (declared = objects);
 
-export const AHEAD = "The resumed run has yet to reach that step";
+export const aheadWords = () => `The ${repeater()} has yet to reach that step`;
 
 /** Whether a step in the log is one that only an earlier attempt has reached. */
 export const isAhead = (step, status) => step > status.step && Boolean(catchingUp(status));
@@ -58,6 +58,11 @@ export function fate(outcome, timeUnit) {
 const isFiring = ({ key, name, args }) => !key && name === "all" && "alarm" in args;
 
 export function rowElement(row, timeUnit, status) {
+  const name = `Command #${row.own.index}`;
+  return apart(name, () => fullRow(row, timeUnit, status)) ?? make("li", { className: "bad" }, name);
+}
+
+function fullRow(row, timeUnit, status) {
   const [{ index, command }, outcome] = [row.own, outcomeOf(row)];
   const { text, clock, tone, detail } = fate(outcome, timeUnit);
   const [heading, first = "", ...lines] = inWords(command, timeUnit);
@@ -70,7 +75,7 @@ export function rowElement(row, timeUnit, status) {
   item.append(...lines.map((line) => make("div", { className: "quiet" }, line)));
   if (command.note) item.append(make("div", { className: "note" }, `“${command.note}”`));
   if (tone === "bad") item.append(make("div", { className: tone }, detail));
-  if (isAhead(outcome?.step, status)) item.append(make("div", { className: "warn" }, `${AHEAD}.`));
+  if (isAhead(outcome?.step, status)) item.append(make("div", { className: "warn" }, `${aheadWords()}.`));
   return item;
 }
 

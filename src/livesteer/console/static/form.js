@@ -40,6 +40,7 @@ export class Form {
   #needed;
   #placing = []; // the inputs that say where a request goes
   #sharers = new Map(); // for each of a view's own inputs, the function that passes its text on
+  #units = []; // the functions that label a value with its field's unit
 
   /**
    * `kind` is "commands" or "views", or "run" for inputs that are `declared` by the console. `places` holds what the
@@ -97,6 +98,7 @@ export class Form {
   set texts(texts) {
     if (texts.has("start")) texts = new Map([["via", ""], ...texts]); // A line never takes another's corners.
     for (const [name, input] of this.#inputs) if (texts.has(name)) write(input, texts.get(name));
+    this.#showUnits();
   }
 
   /** Takes up what has changed in its object, such as a new field, and leaves the user's typing and drawing alone. */
@@ -105,9 +107,10 @@ export class Form {
     if (!spec || encode(spec) === encode(this.spec)) return;
     Object.assign(this.spec, spec);
     for (const input of this.#inputs.values()) input.follow?.();
+    this.#showUnits();
   }
 
-  /** The view's other forms get these inputs' texts, as if the user had typed them. A command's target is left. */
+  /** Other forms get these inputs' texts, as if the user had typed them. Only a command passes its field on. */
   remember(names) {
     for (const name of names.includes("start") ? [...names, "via"] : names) this.#sharers.get(name)?.();
   }
@@ -145,6 +148,10 @@ export class Form {
     }
   }
 
+  #showUnits() {
+    for (const show of this.#units) show();
+  }
+
   #lineButton(context) {
     const toTexts = (points) => {
       const path = points.map((point) => context.map.plane.point(this.spec, point));
@@ -160,7 +167,8 @@ export class Form {
     if (places.has(key)) write(input, places.get(key)); // A field that isn't offered leaves the choice blank.
     if (name !== "field" && key !== viewKey(this.spec.name, this.name, name)) this.#placing.push(input);
     const share = () => places.set(key, textOf(input));
-    if (key === viewKey(this.spec.name, this.name, name) || key === `line/${name}`) this.#sharers.set(name, share);
+    const isPassedOn = [viewKey(this.spec.name, this.name, name), `line/${name}`].includes(key);
+    if (isPassedOn || (this.isCommand && name === "field")) this.#sharers.set(name, share);
     for (const control of [input.control, input.typed?.typed]) control?.addEventListener("input", share);
   }
 
@@ -171,8 +179,9 @@ export class Form {
     const unit = make("span", { className: "quiet", hidden: !param.unit }, param.unit);
     const field = this.#inputs.get("field")?.control;
     if (this.declared.stock && field && ["value", "values"].includes(name)) {
-      field.onchange = () => say(unit, this.spec.fields[field.value]?.unit ?? "", "quiet");
-      field.onchange();
+      this.#units.push(() => say(unit, this.spec.fields[field.value]?.unit ?? "", "quiet"));
+      field.onchange = () => this.#showUnits();
+      this.#showUnits();
     }
     return [
       make("label", { htmlFor: id, title: param.doc }, name),

@@ -2,6 +2,7 @@
 
 import { byId, describe, make, say } from "./dom.js";
 import { clip, count, number, percent, quantity, rankList } from "./format.js";
+import { isWhatIf } from "./run.js";
 
 const TONES = { ok: "", silent: "warn" };
 const toneOf = (state) => TONES[state] ?? "bad";
@@ -10,6 +11,9 @@ const ms = (seconds) => `${number(1000 * seconds, 3)} ms`;
 
 /** The status's sentence about a resumed run that is repeating its past, if it is. */
 export const catchingUp = ({ problems }) => problems.find((text) => text.startsWith("catching up"));
+
+/** What to call a run that is catching up. */
+export const repeater = () => (isWhatIf() ? "branch" : "resumed run");
 
 export function showState(state) {
   byId("state").textContent = byId("state").dataset.state = state;
@@ -34,7 +38,7 @@ export function showConnected({ connections, users, uncounted }) {
 export function showStatus(status, objects) {
   const { step, time, step_s, attempt, overhead, budget } = status;
   showState(status.state);
-  say(byId("catching-up"), catchingUp(status) ? `The resumed run is ${catchingUp(status)}.` : "");
+  say(byId("catching-up"), catchingUp(status) ? `The ${repeater()} is ${catchingUp(status)}.` : "");
   say(
     byId("trouble"),
     ["running", "paused"].includes(status.state) ? clip(unwell(status).join("; "), 60) : "",

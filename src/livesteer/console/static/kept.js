@@ -2,8 +2,8 @@
 //
 // Its buttons only fill in the form, so that every command is seen before it is sent.
 
-import { byId, make, say } from "./dom.js";
-import { AHEAD, fate, isAhead, mayEnd, partWords } from "./entries.js";
+import { apart, byId, make, say } from "./dom.js";
+import { aheadWords, fate, isAhead, mayEnd, partWords } from "./entries.js";
 import { clip, count, quantity } from "./format.js";
 import { hasSeries, isRecordedMap, orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
@@ -74,7 +74,9 @@ export class Kept {
   #show() {
     const wanted = byId("kept-filter").value.toLowerCase();
     const orders = this.#orders.filter(({ name, user }) => `${name}\n${user}`.toLowerCase().includes(wanted));
-    const rows = orders.slice(0, ROWS_MAX).map((order) => this.#row(order));
+    const rows = orders
+      .slice(0, ROWS_MAX)
+      .map((order) => apart(`“${order.name}”`, () => this.#row(order)) ?? make("li", { className: "bad" }, order.name));
     if (orders.length > ROWS_MAX) rows.push(make("li", { className: "quiet" }, `and ${orders.length - ROWS_MAX} more`));
     const shown = rows.map((row) => row.title + row.textContent).join();
     if (shown !== this.#shown) byId("kept").replaceChildren(...rows);
@@ -93,11 +95,12 @@ export class Kept {
     const { kind, name, args, index, user, step } = order;
     const [alarm, words] = [this.#alarmOf(order), clip(orderWords(order, this.#objects[0]?.time_unit), 300)];
     const forget = () => this.steer.open(null, "run/forget", { name });
+    const reveal = () => apart(`“${name}”`, () => this.#reveal(order));
     const line = make(
       "div",
       {},
       make("span", { className: "kind" }, NOUNS[kind]),
-      make("button", { className: "link name", onclick: () => this.#reveal(order) }, name),
+      make("button", { className: "link name", onclick: reveal }, name),
       make("span", { className: "quiet words" }, words.replace(`${args.object}.`, "")),
       make("span", { className: "user" }, user),
       order.isForgotten
@@ -184,5 +187,5 @@ function stateOf({ fired, step, value, unit, steps_missed, problem, index, outco
   if (!fired) return `armed${status.state === "paused" ? ", and next tested when the run goes on" : ""}${missed}`;
   const { text, tone, detail } = fate(outcome);
   const action = index ? `, and sent #${index}: ${text}${tone === "bad" ? `: ${clip(detail, 200)}` : ""}` : "";
-  return `fired at step ${step}, with ${quantity(value, unit, 6)}${action}${missed}${isAhead(step, status) ? `. ${AHEAD}` : ""}`;
+  return `fired at step ${step}, with ${quantity(value, unit, 6)}${action}${missed}${isAhead(step, status) ? `. ${aheadWords()}` : ""}`;
 }

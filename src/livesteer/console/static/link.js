@@ -100,6 +100,13 @@ export class Link extends EventTarget {
     return !this.#up ? lost().message : this.#isSilent ? "the gateway is not answering" : "";
   }
 
+  /** Why replies wait, while a resumed run is behind a command of the page's own, or "". */
+  get awaitedRepeat() {
+    const { attempt, applied, state } = this.status ?? {};
+    const isBehind = attempt > 1 && state === "running" && applied < this.ownApplied;
+    return isBehind ? `the resumed run has yet to repeat your command #${this.ownApplied}; reload to watch it catch up` : "";
+  }
+
   noteSilence(isSilent) {
     if (isSilent === this.#isSilent) return;
     this.#isSilent = isSilent;

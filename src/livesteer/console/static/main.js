@@ -1,6 +1,7 @@
 // Joining the panels to one connection.
 
 import { checkAddress, keepAddress, viewInAddress } from "./address.js";
+import { apart } from "./dom.js";
 import { declare } from "./entries.js";
 import { offerGis } from "./gis.js";
 import { showConnected, showState, showStatus } from "./health.js";
@@ -12,6 +13,7 @@ import { asForgotten, orderOf } from "./orders.js";
 import { offerPausing } from "./pausing.js";
 import { Plots } from "./plots.js";
 import { poll } from "./poll.js";
+import { showRun } from "./run.js";
 import { offerSignIn } from "./signin.js";
 import { Steer } from "./steer.js";
 import { encode } from "./wire.js";
@@ -62,12 +64,13 @@ const catalogue = poll(link, 3000, async () => {
   if (encode(objects) !== encode(declared) || indices(fresh) !== indices(listed)) {
     const view = awaitedView;
     awaitedView = null;
-    map.setObjects(objects, fresh.orders);
+    if (!link.isSignedOut) showRun(link.session, timeUnit);
+    apart("The map", () => map.setObjects(objects, fresh.orders));
     if (view) checkAddress(view, link.session.run_id, fresh.orders);
-    if (view) map.show(view);
+    if (view) apart("The address's view", () => map.show(view));
     declare(objects);
     log.setObjects(objects);
-    steer.setObjects(objects);
+    apart("The form", () => steer.setObjects(objects));
     kept.setObjects(objects, fresh.orders);
     await plots.setObjects(objects, fresh.orders, view?.plots);
     status.wake();

@@ -5,7 +5,7 @@ import { Camera } from "./camera.js";
 import * as caption from "./caption.js";
 import { PALETTES, Scale } from "./colours.js";
 import { trace } from "./contours.js";
-import { byId, offer, say, surface } from "./dom.js";
+import { apart, byId, offer, say, surface } from "./dom.js";
 import { digitsFor, quantity, sentences, shortfall, withUnit } from "./format.js";
 import { Gestures } from "./gestures.js";
 import { Layers } from "./layers.js";
@@ -177,7 +177,9 @@ export class MapView {
 
   /** Shows a view. What it leaves out stays as it is, and so does what the run doesn't have. */
   show(view) {
-    const { camera } = this;
+    const { camera, levels } = this;
+    const layer = () => [this.spec?.name, this.layers.choice.field, this.layers.choice.track?.index, this.layers.choice.isWhen].join();
+    const before = layer();
     const set = (id) => {
       const isNew = [...byId(id).options].some(({ value, selected }) => value === view[id] && !selected);
       if (isNew) byId(id).value = view[id];
@@ -194,7 +196,7 @@ export class MapView {
     ["palette", "outlines"].forEach(set);
     this.timeline.seek(view.record, view.step);
     for (const id of ["low", "high"]) byId(id).value = view[id] ?? "";
-    this.levels = view.contours ?? [];
+    this.levels = view.contours ?? (layer() === before ? levels : []);
     if (["x", "y", "zoom"].every((name) => name in view)) camera.look([view.x, view.y], view.zoom);
     this.canvas.scrollIntoView({ block: "nearest" });
   }
@@ -283,7 +285,7 @@ export class MapView {
   /** The picture's own warning stays for as long as the picture, whatever else there is to say. */
   get #problem() {
     if (!this.spec) return this.#orders ? "This simulation has no mesh or point set to draw." : "";
-    const failure = this.link.outage || this.#failure;
+    const failure = this.link.outage || (this.#failure && (this.link.awaitedRepeat || this.#failure));
     return sentences(this.#scene && problemOf(this.#scene), failure && `Not updating: ${failure}`);
   }
 
@@ -303,7 +305,7 @@ export class MapView {
     if (held && this.past) this.timeline.stopAt(this.past.step);
     byId("hold").ariaPressed = this.#held = held;
     this.#lacksBackdrop = held && !this.isStored && !this.camera.isHome;
-    this.poller.wake();
+    this.poller.askAnew();
   }
 
   async #fetch(feed) {
@@ -388,7 +390,8 @@ export class MapView {
     pen.rect(...camera.rectangle(camera.visible));
     pen.clip();
     if (scene) paintScene(pen, camera, scene, this.#colours, byId("outlines").value);
-    paintShapes(pen, camera, [...this.annotators.flatMap((shapes) => shapes(this.plane)), ...gestures.shapes]);
+    const marks = this.annotators.flatMap((shapes) => apart("Some marks", () => shapes(this.plane), []));
+    paintShapes(pen, camera, [...marks, ...gestures.shapes]);
     pen.restore();
     paintAxes(pen, camera, this.plane.names, this.spec.unit);
     if (scene && scale) paintColourBar(pen, camera, scale, caption.title(scene));

@@ -4,10 +4,15 @@
 // whose transactions exclude each other across tabs. A record is {place, run_id, user, request, file}, where
 // `file` is a forcing's series that the gateway has yet to read.
 
+import { randomName } from "./wire.js";
+
 const STORE = "commands";
 const WITHDRAWN = "withdrawn";
 const WITHDRAWN_MAX = 100;
 let opened;
+
+/** The log knows by this name which commands are in one order, and tests them for conflicts with any other outbox's. */
+export const newClient = () => `outbox/${(localStorage.outbox ??= randomName())}/${randomName()}`;
 
 export const isSameSender = (a, b) => a.run_id === b.run_id && a.user === b.user;
 

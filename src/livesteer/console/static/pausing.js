@@ -1,6 +1,7 @@
 // Pause, Advance and Proceed, in the header of a run that allows them.
 
 import { byId, say } from "./dom.js";
+import { isAtEnd, isWhatIf } from "./run.js";
 import { readNumber } from "./typed.js";
 
 const SEARCHED_MAX = 1000; // of the newest commands, for the one that has paused the run
@@ -9,6 +10,16 @@ function readSteps() {
   const steps = readNumber("steps", byId("steps").value);
   if (!Number.isSafeInteger(steps) || steps < 1) throw new Error("steps must be a whole number, and at least 1");
   return steps;
+}
+
+/** Who or what holds the run at this status, by its newest commands. A branch skips its parent's pauses. */
+function holderWords(records, status) {
+  const isOfPausing = ({ key, name }) => !key && ["pause", "advance", "proceed"].includes(name);
+  const last = records.findLast(({ command, outcome }) => isOfPausing(command) && (outcome?.status ?? "applied") === "applied");
+  const isHeld = last && last.command.name !== "proceed";
+  const hasEndedSince = isHeld && last.outcome && !isAtEnd(last.outcome) && isAtEnd(status);
+  if (isHeld && !hasEndedSince) return `by ${last.command.user}`;
+  return isWhatIf() ? "at the branch's end" : "";
 }
 
 /** Returns the function that shows a status. */
@@ -31,15 +42,15 @@ export function offerPausing(link, steer) {
   for (const command of Object.keys(read)) byId(command).onclick = (event) => event.detail > 1 || send(command);
   byId("steps").onkeydown = ({ key, repeat }) => void (key === "Enter" && !repeat && send("advance"));
   let standing = ""; // the pause whose user is shown
-  async function showWho(pause, applied) {
-    const { records } = await link.ask("History", { before: applied + 1, limit: SEARCHED_MAX });
-    const last = records.findLast(({ command }) => !command.key && ["pause", "advance"].includes(command.name));
-    if (pause === standing) byId("paused-by").textContent = last ? `by ${last.command.user}` : "";
+  async function showWho(pause, status) {
+    const { records } = await link.ask("History", { before: status.applied + 1, limit: SEARCHED_MAX });
+    if (pause === standing) byId("paused-by").textContent = holderWords(records, status);
   }
-  return ({ may_pause, state, attempt, step, applied }) => {
+  return (status) => {
+    const { may_pause, state, attempt, step } = status;
     const pause = state === "paused" ? `${attempt}/${step}` : "";
     if (pause !== standing) byId("paused-by").textContent = "";
-    if (pause !== standing && pause) showWho(pause, applied).catch(() => (standing = ""));
+    if (pause !== standing && pause) showWho(pause, status).catch(() => (standing = ""));
     standing = pause;
     byId("pause").hidden = !may_pause || state !== "running";
     byId("paused").hidden = state !== "paused";

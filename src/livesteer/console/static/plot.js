@@ -7,6 +7,7 @@ import { poll } from "./poll.js";
 import { noted, saveButtons } from "./save.js";
 
 export const REST_MS = 400;
+const ADVICE = /; ask with last_kept.*/; // It is for programs, and a plot can't follow it.
 
 export class Plot {
   isFrozen = false;
@@ -56,7 +57,7 @@ export class Plot {
     const point = (x) => ((this.#pointer = x), this.#paint(), map.redraw());
     this.canvas.onpointermove = (event) => point(event.offsetX);
     this.canvas.onpointerleave = () => point(null);
-    const onFailure = (error) => ((this.#failure = error.message), this.label());
+    const onFailure = (error) => ((this.#failure = error.message.replace(ADVICE, "")), this.label());
     this.poller = poll(link, REST_MS, (feed) => this.#update(feed), onFailure);
     this.watcher = new ResizeObserver(() => this.#paint());
     this.watcher.observe(this.canvas);
@@ -106,7 +107,8 @@ export class Plot {
   get #notes() {
     const { curve, map } = this;
     const failure = !this.link.outage && !this.isFrozen && this.#failure;
-    const isBesideAnother = curve.line && !this.isFrozen && !map.isLive;
+    const isLiveBesideTrack = !curve.order && map.layers.choice.track;
+    const isBesideAnother = !this.isFrozen && (curve.line ? !map.isLive : isLiveBesideTrack);
     return sentences(isBesideAnother && "Of the present, and not of the map shown", curve.caution, curve.note, failure);
   }
 

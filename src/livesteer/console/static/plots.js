@@ -4,13 +4,13 @@
 // and drawn as dots, because what happened between them is unknown. Only the user closes a plot.
 
 import { ACCENT, INK } from "./colours.js";
-import { byId, say } from "./dom.js";
+import { apart, byId, say } from "./dom.js";
 import { clip, number, quantity, shortfall, withUnit } from "./format.js";
 import { distance } from "./gestures.js";
 import { goesBy, hasSeries, newestDefinition } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { Plot, REST_MS } from "./plot.js";
-import { Recorded, placesOf } from "./recorded.js";
+import { Recorded, placeNamesOf, placesOf } from "./recorded.js";
 import { DISCHARGE, along, arrowAcross, pathOf, profileOf, tableOf } from "./results.js";
 import { stamped } from "./save.js";
 import { magnitudeName, magnitudes } from "./scene.js";
@@ -25,7 +25,7 @@ export class Plots {
   #plots = [];
   #objects = [];
   #orders = [];
-  #gauges = []; // the places of recorded probes, as {spec, order, column, at}
+  #gauges = []; // the places of recorded probes, as {spec, order, column, at, text}
   #begun = false;
   #commands = []; // those of the history that are marked
   #fired = new Set(); // the indices of alarms
@@ -35,7 +35,9 @@ export class Plots {
     map.onPick = (source, pixel) => this.add(this.#gaugeAt(pixel) ?? this.#recordOf(source) ?? source);
     map.onScene = () => this.#label();
     link.onOutage(map.onScene);
-    map.annotators.push((plane) => [...this.#gaugeShapes(plane), ...this.#plots.flatMap((plot) => plot.shapes(plane))]);
+    const shapesOf = (plot, plane) => apart(`The place of “${plot.curve.name}”`, () => plot.shapes(plane), []);
+    map.annotators.push((plane) => this.#gaugeShapes(plane));
+    map.annotators.push((plane) => this.#plots.flatMap((plot) => shapesOf(plot, plane)));
   }
 
   /** What is plotted, as the address holds it. */
@@ -52,14 +54,18 @@ export class Plots {
       if (!order && this.#specOf(spec.name)?.incarnation !== spec.incarnation) plot.freeze();
     }
     this.#followOrders();
-    this.#gauges = orders.flatMap((order) => {
-      const spec = order.kind === "record" && !order.isForgotten && this.#specOf(order.args.object);
-      return spec ? placesOf(order, spec).map((at, column) => ({ spec, order, column, at })) : [];
-    });
+    this.#gauges = orders.flatMap((order) => apart(`“${order.name}”`, () => this.#gaugesOf(order), []));
     if (this.#begun) return;
     const first = sources?.map((source) => this.#checked(source)) ?? (await this.#firstGauges());
     this.#begun = Boolean(sources) || first.length > 0;
     for (const source of first.filter(Boolean)) this.add(source);
+  }
+
+  #gaugesOf(order) {
+    const spec = order.kind === "record" && !order.isForgotten && this.#specOf(order.args.object);
+    if (!spec) return [];
+    const names = placeNamesOf(order);
+    return placesOf(order, spec).map((at, column) => ({ spec, order, column, at, text: names[column] ?? order.name }));
   }
 
   mark(commands) {
@@ -74,12 +80,13 @@ export class Plots {
   }
 
   #followOrders() {
-    for (const plot of this.#plots) if (!plot.isFrozen) plot.curve.followOrders?.(this.#orders, this.#fired);
+    for (const { curve } of this.#plots.filter((plot) => !plot.isFrozen))
+      apart(`“${curve.name}”`, () => curve.followOrders?.(this.#orders, this.#fired));
     this.#label();
   }
 
   #label() {
-    for (const plot of this.#plots) plot.label();
+    for (const plot of this.#plots) apart(`“${plot.curve.name}”`, () => plot.label());
   }
 
   addRecord(order) {
@@ -131,11 +138,11 @@ export class Plots {
 
   #gaugeShapes(plane) {
     const pointed = this.#gaugeAt(this.map.gestures.pixel);
-    const shape = ({ at, order }) => ({
+    const shape = ({ at, text }) => ({
       points: [plane.flatPoint(at)],
       radius: 3,
       colour: INK,
-      text: at === pointed?.at && clip(order.name, 40),
+      text: at === pointed?.at && clip(text, 40),
     });
     return this.#gaugesIn(plane).map(shape);
   }
@@ -150,6 +157,10 @@ export class Plots {
    * {spec, line} or {spec, flux} with that view's arguments.
    */
   add(source) {
+    apart(source.order ? `“${source.order.name}”` : "A plot", () => this.#add(source));
+  }
+
+  #add(source) {
     const curve = source.order
       ? new Recorded(source, this.link)
       : source.line

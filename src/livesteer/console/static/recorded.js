@@ -4,12 +4,15 @@ import { make } from "./dom.js";
 import { number, quantity, sentences, withUnit } from "./format.js";
 import { asForgotten, orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
-import { arrowAcross, pathOf, pointsOf } from "./results.js";
+import { arrowAcross, pathOf, pointNamesOf, pointsOf } from "./results.js";
 import { Series, rowsOf, widthOf } from "./series.js";
 
 const REST_MS = 1000;
 const CHOICES_MAX = 2048;
 const SAVED_ROWS_MAX = 1_000_000;
+
+/** What a record of a probe calls its points, if it names them. */
+export const placeNamesOf = ({ args }) => (args.view === "probe" ? pointNamesOf(args.args.at) : []);
 
 /** Where a record of a probe samples. */
 export const placesOf = ({ args }, spec) =>
@@ -28,7 +31,7 @@ export class Recorded {
 
   /** `column` counts from 0, in a record that has several numbers at each step, or for each point's `id`. */
   constructor({ spec, order, column = 0, id }, link) {
-    Object.assign(this, { spec, order, name: order.name, places: placesOf(order, spec) });
+    Object.assign(this, { spec, order, name: order.name, places: placesOf(order, spec), names: placeNamesOf(order) });
     this.#series = new Series(link, order, column, id);
     const onchange = () => (this.#series = new Series(link, order, ...this.control.selectedOptions[0].choice));
     this.control = make("select", { hidden: true, ariaLabel: "Which of its values", onchange });
@@ -122,9 +125,8 @@ export class Recorded {
     const place = this.places.length > 1 ? ` at ${this.places[series.column].join(" ")}` : "";
     const headings = ["step", withUnit("time", this.spec.time_unit), withUnit(this.#label + place, this.unit)];
     const { args } = this.order.args;
-    const where = Object.entries({ line: args.start && args.end && pathOf(args), region: args.region }).filter(
-      ([, it]) => it,
-    );
+    const asked = { line: args.start && args.end && pathOf(args), region: args.region, where: args.where };
+    const where = Object.entries(asked).filter(([, it]) => it);
     headings.push(...where.map(([name]) => name));
     this.table = { headings, length: rows.length, row: (i) => [...rows[i], ...where.map(([, it]) => it)] };
   }
@@ -140,6 +142,7 @@ export class Recorded {
   get #label() {
     const { view, args } = this.order.args;
     const { page, column, id, width } = this.#series;
+    if (this.names.length) return `${this.names[column]} ${args.field}`;
     const isOfOne = width === 1 && (args.ids?.data ?? args.ids)?.length === 1;
     const point = id !== undefined && page?.ids && !isOfOne && pointWords(width, id, column);
     return page?.columns[column] ?? [view !== "probe" && !point && view, point, args.field].filter(Boolean).join(" ");
@@ -161,8 +164,8 @@ export class Recorded {
   }
 
   #offerColumns(page) {
-    const { control, places } = this;
-    const name = (i) => page.columns[i] ?? places[i]?.map((it) => number(it, 9)).join(", ") ?? `value ${i + 1}`;
+    const { control, places, names } = this;
+    const name = (i) => names[i] ?? page.columns[i] ?? places[i]?.map((it) => number(it, 9)).join(", ") ?? `value ${i + 1}`;
     for (const id of page.ids ? Array.from(page.ids.data, String) : [undefined])
       for (let i = 0; i < widthOf(page) && this.#offered.size < CHOICES_MAX; i++) {
         if (this.#offered.has(`${id}/${i}`)) continue;

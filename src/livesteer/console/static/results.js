@@ -4,6 +4,7 @@
 
 import { withUnit } from "./format.js";
 import { Plane, dimOf } from "./plane.js";
+import { namesOf } from "./wire.js";
 
 const PLACES = ["position", "positions", "nonfinite_position", "start", "end", "via", "extent", "offset", "length"];
 const SINGULAR = { ids: "id", positions: "position", steps: "step" };
@@ -32,10 +33,18 @@ export const DISCHARGE = { x: "depth * u", y: "depth * v" };
 /** The corners of a line, from its arguments or its result. */
 export const pathOf = ({ start, via, end }) => [start, ...pointsOf(via, start.length), end];
 
-/** They may be given as one list of all their numbers. */
+/** The names of points that are given as a mapping, in the order of their values, or else none. */
+export const pointNamesOf = (given) => (isRecord(given) ? namesOf(given) : []);
+
+/** They may be given as a list, by name, or as one list of all their numbers. A point of a 1-D mesh is one number. */
 export function pointsOf(given, dim) {
-  const numbers = isArray(given) ? Array.from(given.data, Number) : (given ?? []).flat();
-  return Array.from({ length: numbers.length / dim }, (_, i) => numbers.slice(i * dim, (i + 1) * dim).map(Number));
+  const numbersIn = (part) => Array.from(isArray(part) ? part.data : [part].flat(), Number);
+  const filled = (numbers) => Array.from({ length: dim }, (_, axis) => numbers[axis] ?? 0);
+  if (isRecord(given)) return namesOf(given).map((name) => filled(numbersIn(given[name])));
+  if (typeof given?.[0] === "object") return given.map((point) => filled(numbersIn(point)));
+  const [numbers, width] = [numbersIn(given ?? []), given?.shape?.[1] ?? dim];
+  const length = Math.ceil(numbers.length / width);
+  return Array.from({ length }, (_, i) => filled(numbers.slice(i * width, (i + 1) * width)));
 }
 
 /** The point that is this far along a path. */
@@ -87,6 +96,19 @@ function entriesOf({ value, ...others }) {
 
 const isVia = (name, result) => name === "via" && isLine(result);
 
+const isProbe = ({ spec, view }) => view === "probe" && isBuiltinView(spec, view);
+
+/** The columns that say which of a probe's points each row is of. */
+function probedColumns({ spec, args, result: { names } }) {
+  const dim = dimOf(spec);
+  const places = names ? names.flatMap((name) => pointsOf(args.at[name], dim)) : pointsOf(args.at, dim);
+  const axes = [..."xyz".slice(0, spec.is_row ? 1 : dim)];
+  return [
+    ...(names ? [{ heading: "name", at: (i) => names[i] }] : []),
+    ...axes.map((axis, k) => ({ heading: withUnit(axis, spec.unit), at: (i) => places[i][k] })),
+  ];
+}
+
 /** The arrays that are as long as the first. Those among parameters are values of their own. */
 function columnsOf({ spec, result }) {
   const arrays = entriesOf(result).filter(([name, value]) => isArray(value) && !isVia(name, result));
@@ -95,7 +117,7 @@ function columnsOf({ spec, result }) {
 
 /** [name, value, unit] for all that isn't in the table. `answer` is {spec, view, args, result}. */
 export function factsOf(answer) {
-  const tabled = columnsOf(answer).map(([name]) => name);
+  const tabled = [...columnsOf(answer).map(([name]) => name), ...(isProbe(answer) ? ["names"] : [])];
   const { result } = answer;
   const isIdle = (name, value) => name.startsWith("nonfinite") && !value && !isDeclared(name, result);
   return entriesOf(result)
@@ -143,9 +165,11 @@ function listed(answer, valueHeading) {
       const part = shape.length === 1 ? "" : ` ${["lo", "hi"].includes(name) ? "xyz"[k] : k}`;
       return name === "value" ? valueHeading + part : withUnit(shown + part, unit);
     };
-    return Array.from({ length: width }, (_, k) => ({ heading: heading(k), at: (i) => data[i * width + k] }));
+    const cell = (at) => (name === "value" && answer.result.mask?.data?.[at] ? null : data[at]);
+    return Array.from({ length: width }, (_, k) => ({ heading: heading(k), at: (i) => cell(i * width + k) }));
   });
   if (!arrays.length) return null;
+  if (isProbe(answer)) columns.unshift(...probedColumns(answer));
   const row = (i) => columns.map(({ at }) => at(i));
   return { headings: columns.map(({ heading }) => heading), length: arrays[0][1].shape[0], row };
 }

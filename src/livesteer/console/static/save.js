@@ -2,6 +2,7 @@
 
 import { INK } from "./colours.js";
 import { make, say, sizeOf } from "./dom.js";
+import { runWords } from "./run.js";
 import { encode } from "./wire.js";
 
 const LINE_PIXELS = 18;
@@ -73,7 +74,8 @@ function cell(value) {
  * A canvas, if there is one, under rows of text that are set in columns. The first row is the title. Below it is the
  * `key`, whose items are {text, colour?}.
  */
-function compose({ rows: [title, ...rows], canvas, key = [] }) {
+function compose({ rows: [title, ...given], canvas, key = [] }) {
+  const rows = [...given, [`From ${runWords()}`]];
   const page = make("canvas");
   const pen = page.getContext("2d");
   const font = (pen.font = `13px ${getComputedStyle(document.body).fontFamily}`);
@@ -107,8 +109,9 @@ function compose({ rows: [title, ...rows], canvas, key = [] }) {
   return page;
 }
 
+/** The run comes first in a file's name, since browsers cut a long one short. */
 export function download(name, blob) {
   const href = URL.createObjectURL(blob);
-  make("a", { href, download: name.replace(/[^\p{L}\p{N}.]+/gu, "-") }).click();
+  make("a", { href, download: `${runWords()} ${name}`.replace(/[^\p{L}\p{N}.]+/gu, "-") }).click();
   setTimeout(() => URL.revokeObjectURL(href), KEEP_MS);
 }

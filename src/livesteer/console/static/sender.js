@@ -11,7 +11,7 @@ import { fate } from "./entries.js";
 import { brief } from "./format.js";
 import { Failure, sleep } from "./link.js";
 import * as outbox from "./outbox.js";
-import { encode, encodeMessage, parse, randomName } from "./wire.js";
+import { encode, encodeMessage, parse } from "./wire.js";
 
 const PASSING = ["unavailable", "overloaded"];
 const STORED = "unsent";
@@ -73,7 +73,7 @@ export class Sender {
    */
   async send({ readFile, ...call }, timeUnit, begun = this.on.begun) {
     if (this.busy) throw new Error("Not sent: an earlier command is still being sent");
-    const client = randomName();
+    const client = outbox.newClient();
     const seen = this.link.shown;
     const request = { client, seq: 1, ...call, seen };
     encodeMessage({ ...request, room: " ".repeat(1024) }); // Whatever is added, it must be possible to withdraw it.
@@ -125,8 +125,8 @@ export class Sender {
       sessionStorage.setItem(STORED, encode(unsent));
       const index = await this.#repeat(unsent, tell);
       const tellFate = (text, tone, isLast) =>
-        outbox.whyWithdrawn(client) === "pressed"
-          ? tell(`Too late to withdraw: ${text}`, "bad", isLast)
+        ["pressed", "left"].includes(outbox.whyWithdrawn(client))
+          ? tell(`Too late to withdraw: ${text} (${inFull(unsent.request)})`, "bad", isLast)
           : tell(text, tone, isLast);
       this.#follow(index, unsent, tellFate).catch((error) => tellFate(`#${index}: ${error.message}`, "bad", true));
       return null;

@@ -4,6 +4,7 @@ import { viewInAddress, writeAddress } from "./address.js";
 import { byId, make, panels, say } from "./dom.js";
 import { showState } from "./health.js";
 import { secretIn } from "./login.js";
+import { showRun } from "./run.js";
 
 const UNREACHED = "The gateway can't be reached. The page signs in as soon as it can.";
 
@@ -55,6 +56,7 @@ export function offerSignIn(link, mayLeave) {
 }
 
 function show(session) {
+  showRun(session);
   say(byId("connecting"), "");
   byId("user").textContent = !session ? "" : session.can_steer ? session.user : `${session.user} (watching)`;
   document.body.classList.toggle("watching", !session?.can_steer);

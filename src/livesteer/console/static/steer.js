@@ -20,6 +20,7 @@ export class Steer {
   #form = null;
   #fates = new Fates();
   #places = new Map();
+  #drafts = new Map(); // how each command's form was left, by its signature: {regions, texts}
   #built = ""; // the declaration that the form was made from
   #turn = 0; // An answer is shown only if nothing has been changed or asked since its question.
   #paused = false;
@@ -42,7 +43,7 @@ export class Steer {
     byId("note").onfocus = byId("note").oninput = () => this.#begin();
     byId("override").onclick = () => this.#submit({ override: true });
     byId("steer").onsubmit = (event) => (event.preventDefault(), this.#submit());
-    byId("steer").onkeydown = (event) => void (event.repeat && event.key === "Enter" && event.preventDefault());
+    byId("steer").onkeydown = (event) => void (event.key === "Enter" && this.#enter(event));
     byId("send").onclick = (event) => void (event.detail > 1 && this.#form?.isCommand && event.preventDefault());
     byId("withdraw").onclick = () => this.sender.withdraw();
     byId("last-kept").onclick = () => this.#submit({ lastKept: true });
@@ -154,6 +155,13 @@ export class Steer {
     return kind ? new RunForm(...given, this.#objects) : null;
   }
 
+  /** While Send is disabled, the browser would pass over this key with no word. */
+  #enter(event) {
+    if (event.repeat) event.preventDefault();
+    else if (this.#form?.isCommand && this.sender.delayed && event.target.matches("input"))
+      this.#fates.say("Not sent, as an earlier command was still waiting. Send this one after it.", "bad");
+  }
+
   /** The user has chosen another form. */
   #choose(texts = null) {
     this.#values = null;
@@ -167,8 +175,14 @@ export class Steer {
   }
 
   #build(texts = null) {
+    const left = this.#form;
+    if (left instanceof Form && left.isCommand && left.regions.length)
+      this.#drafts.set(left.signature, { regions: encode(left.regions), texts: left.texts });
     const form = (this.#form = this.#newForm());
+    // A place comes back with what was to be done there, or a levee's line would return as a write of another field.
+    const draft = this.#drafts.get(form?.signature);
     if (form && texts) form.texts = texts;
+    else if (draft && draft.regions === encode(form.regions)) form.texts = draft.texts;
     byId("arguments").replaceChildren(...(form?.rows ?? []));
     byId("doc").textContent = (form?.declared.doc ?? "").split("\n\n")[0].replaceAll("`", "");
     byId("send").textContent = form?.isCommand ? "Send" : "Ask";

@@ -26,6 +26,7 @@ export async function trackedScene(link, spec, track, isWhen) {
   const reply = await link.tracked({ name, order: track.index, stride });
   const { result } = reply;
   if (isWhen && result.when) Object.assign(result, { value: result.when, unit: spec.time_unit });
+  if (stride % 2 === 0) result.extent = movedByHalf(result, stride);
   const missed = result.steps_missed;
   const scene = sceneOf(spec, track.args, reply, {
     field: trackWords({ args: result }, isWhen),
@@ -39,6 +40,12 @@ export async function trackedScene(link, spec, track, isWhen) {
   });
   if (scene.isOfFirstTimes) scene.window.mask = Uint8Array.from(scene.window.values, Number.isNaN);
   return scene;
+}
+
+/** A square with an even side has no middle sample. The gateway gives the one after the middle, so the squares move. */
+function movedByHalf({ extent: [left, bottom, right, top], value: { shape: [rows, columns] } }, stride) {
+  const [x, y] = [(right - left) / columns, (top - bottom) / rows].map((side) => side / stride / 2);
+  return [left + x, bottom + y, right + x, top + y];
 }
 
 function sceneOf(spec, { axis }, reply, more) {

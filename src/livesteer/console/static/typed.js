@@ -30,6 +30,7 @@ export function readStructure(name, typed, mayBeOne) {
   if (!text.startsWith("{")) checkCommas(name, text, mayBeOne);
   if (!/^[[{]/.test(text)) return text.split(",").map((part) => readNumber(`each part of ${name}`, part));
   try {
+    JSON.parse(text); // Its error quotes the text as it was typed.
     const value = parse(text);
     for (const [token] of text.matchAll(TOKENS)) if (!token.startsWith('"')) readNumber(name, token);
     return value;

@@ -21,6 +21,11 @@ const withFloats = new WeakSet(); // the lists that were parsed from one such as
 export const asFloats = (list) => ({ $floats: list });
 export const hadFloats = (list) => Array.isArray(list) && (withFloats.has(list) || list.some(hadFloats));
 
+const nameOrders = new WeakMap(); // JavaScript puts names that are whole numbers first, and in rising order.
+
+/** The names of an object, in the order of the text that it was parsed from. */
+export const namesOf = (object) => nameOrders.get(object) ?? Object.keys(object);
+
 // Some of the browsers can neither read nor write a number's own digits in JSON. So those that a JavaScript number
 // would change pass through as strings, after a mark that no user's text has.
 const MARK = `number${crypto.getRandomValues(new Uint32Array(4)).join("x")}:`;
@@ -64,11 +69,30 @@ export function toBase64(blob) {
   });
 }
 
+/** From an object each of whose names begins with its place in the text, and a space. */
+function withOwnNames(placed) {
+  const entries = Object.entries(placed).map(([name, value]) => [name.slice(name.indexOf(" ") + 1), value]);
+  const [object, names, seen] = [Object.fromEntries(entries), entries.map(([name]) => name), new Set()];
+  for (const name of names) {
+    if (seen.has(name)) throw new Error(`The name “${name}” is given twice in one JSON object; give each entry its own`);
+    seen.add(name);
+  }
+  nameOrders.set(object, names);
+  return object;
+}
+
+/** Unlike JSON.parse, it throws at a name that is given twice, where that keeps only the last. */
 export function parse(text, revive = (value) => value) {
-  const mark = (token, fraction, exponent) =>
-    Number.isInteger(+token) && (fraction || exponent || !Number.isSafeInteger(+token)) ? `"${MARK}${token}"` : token;
+  const colon = /\s*:/y;
+  const mark = (token, fraction, exponent, at) => {
+    colon.lastIndex = at + token.length;
+    if (token.startsWith('"')) return colon.test(text) ? `"${at} ${token.slice(1)}` : token;
+    const wouldChange = Number.isInteger(+token) && (fraction || exponent || !Number.isSafeInteger(+token));
+    return wouldChange ? `"${MARK}${token}"` : token;
+  };
   return JSON.parse(text.replace(TOKENS, mark), function (key, value) {
     if (key.startsWith(MARK)) throw new SyntaxError("a name needs quotes");
+    if (value?.constructor === Object) return revive(withOwnNames(value));
     const digits = typeof value === "string" && value.startsWith(MARK) ? value.slice(MARK.length) : null;
     if (/^-?\d+$/.test(digits)) return BigInt(digits);
     if (!digits && (typeof value !== "number" || Number.isInteger(value))) return revive(value);
