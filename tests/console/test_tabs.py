@@ -268,7 +268,6 @@ def test_an_unsent_command_stays_in_sight_at_the_sign_in_form(cluster, page, is_
     assert inflows(cluster) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 976: a browser keeps each address's storage apart")
 def test_commands_keep_their_order_across_addresses(cluster, browser):
     with browser.new_context(ignore_https_errors=True) as profile:
         plain, secure = Console(profile.new_page()), Console(profile.new_page())
@@ -282,3 +281,29 @@ def test_commands_keep_their_order_across_addresses(cluster, browser):
         for console in (plain, secure):
             console.shows("#fate", re.compile("applied|It will never apply"))
         assert inflows(cluster)[-1] == 0
+
+
+def test_a_command_that_waited_at_a_frozen_gateway_does_not_undo_a_later_one(start_cluster, browser):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH, gateways=3)
+    with browser.new_context(ignore_https_errors=True) as profile:
+        first, second = Console(profile.new_page()), Console(profile.new_page())
+        for console, url in zip((first, second), cluster.urls[1:], strict=True):
+            console.page.goto(f"{url.replace('http', 'https')}/#token={cluster.token}")
+            console.drawn()
+        cluster.stop("gateway1")
+        try:
+            send(first, 900, "Still trying")
+            send(second, 0, "#1 applied")
+        finally:
+            cluster.cont("gateway1")
+        first.shows("#fate", "owner got there first, with #1")
+        assert inflows(cluster) == [0]
+        first.send("#2 applied")
+
+
+def test_a_users_own_program_is_not_in_the_way_of_their_console(cluster, page):
+    console = Console(page).open(cluster)
+    console.form("breach", "set", inflow=5)
+    with cluster.connect() as run:
+        run["breach"].set(inflow=4).wait()
+    console.send("#2 applied")

@@ -10,6 +10,7 @@ Two names with one checksum, which is a chance of one in four billion for each p
 from __future__ import annotations
 
 import math
+import re
 import zlib
 from array import array
 from bisect import bisect_left, bisect_right
@@ -33,6 +34,8 @@ _ANY, _NAMED = (-math.inf, math.inf), (1.0, _NAMES)
 _ALL_FIELDS, _NO_FIELD, _NOBODY = (-_NAMES, _NAMES), (_NAMES, _NAMES + 1), (-1.0, 0.0)
 _ONLY_OF_ALL_FIELDS = (-0.5, 0.5)
 _ONLY_EVERYWHERE = (1e308, -math.inf, -math.inf, math.inf, math.inf, math.inf)
+_OUTBOX = re.compile(r"outbox/([0-9a-f-]+)/")  # So begin the names of the clients whose commands it keeps in order.
+_SLIVERS = 1 << 19  # A double has room for so many parts of a name's interval.
 _COLUMNS = 13
 _SMALL_BYTES = 4096
 _index_of = itemgetter(-1)
@@ -65,6 +68,15 @@ def _span(name: str, is_parameter: bool = False) -> _Span:
     return (-low - 1, -low) if is_parameter else (low, low + 1)
 
 
+def _sender(command: Command) -> _Span:
+    """A console's outbox has a sliver of its user's interval, so it meets the user's programs and no other outbox."""
+    low, high = _span(command.user)
+    if not (outbox := _OUTBOX.match(command.client)):
+        return low, high
+    low += zlib.crc32(outbox[1].encode()) % _SLIVERS / _SLIVERS
+    return low, low + 1 / _SLIVERS
+
+
 def _field_of(write: Write) -> _Span:
     return _ALL_FIELDS if write.name is None else _span(write.name, write.box is None)
 
@@ -83,7 +95,7 @@ def _rows_of(command: Command) -> list[Row]:
     """An entry that writes nothing has a row too. One that a restored log has lost may have written anything."""
     if not command.key and command.name == LOST:
         return [_row(_ANY, _ALL_FIELDS, _NOBODY, EVERYWHERE)]
-    user = _span(command.user)
+    user = _sender(command)
     rows = [_row(_span(name_in(it.key)), _field_of(it), user, it.box or EVERYWHERE) for it in footprint(command)]
     return rows or [_row(_span(str(command.args.get("object", ""))), _NO_FIELD, user, EVERYWHERE)]
 
@@ -96,7 +108,10 @@ class Search(NamedTuple):
 
     @classmethod
     def for_conflicts(cls, body: bytes, overlooks_own: bool) -> Search:
-        """Each of the command's own rows is turned into a probe, for any user. An alarm has those of its action."""
+        """Each of the command's own rows is turned into a probe, for any user. An alarm has those of its action.
+
+        A console never overlooks another outbox's writes, since nothing says which of the two was sent first.
+        """
         command, rows = summary_of(body)
         if command.name == ALARM and not command.key:
             rows = _rows_of(Command("", GROUP, {}, parts=command.parts))
@@ -105,7 +120,7 @@ class Search(NamedTuple):
             for it in rows
             if it[1] != _NO_FIELD[0]
         ]
-        return cls(probes, [_probe(_ANY, _ANY, _span(command.user), EVERYWHERE)] if overlooks_own else ())
+        return cls(probes, [_probe(_ANY, _ANY, _sender(command), EVERYWHERE)] if overlooks_own else ())
 
     @classmethod
     def for_history(
