@@ -12,6 +12,7 @@ import pytest
 
 import livesteer
 from livesteer.log import export_run
+from livesteer.model.cluster import load_cluster, problem_file
 from tests.log.released import tidal
 from tests.log.released.readings import read_past
 from tests.support import wait_until
@@ -112,6 +113,8 @@ def test_a_branch_differs_only_by_the_command_that_it_skips(saved, start_cluster
     [skipped] = [it["index"] for it in past["history"] if it["command"]["args"].get("width") == 3]
     options = ["--dir", "run", "--skip", str(skipped), *["--checkpoint", checkpoint] * bool(checkpoint)]
     subprocess.run(["livesteer", "branch", "what-if", *options], cwd=saved, check=True)
+    if not checkpoint:  # That release left no note with which a start from the beginning could be compared.
+        problem_file(saved / "what-if", load_cluster(saved / "what-if").run_id).write_text("{}")
     (saved / "stop").write_text(str(last["step"]))
     cluster = go_on(start_cluster, saved, checkpoint, "what-if")
     cluster.wait_simulation()
