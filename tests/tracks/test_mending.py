@@ -91,8 +91,18 @@ DROPPED = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("toy", [MeetingSea, pytest.param(Sea, marks=DROPPED)])
-def test_a_duration_survives_a_resume_from_an_old_checkpoint(toy):
+class ListingSea(Sea):
+    """It says where each checkpoint is, and deletes none."""
+
+    def _checkpoint(self, kept):
+        super()._checkpoint(kept)
+        (path := self.job.world.folder / f"checkpoint-{self.step}").touch()
+        self.steering.saved(path)
+
+
+@pytest.mark.parametrize("toy", [MeetingSea, ListingSea, pytest.param(Sea, marks=DROPPED)])
+def test_a_duration_survives_a_resume_from_an_old_checkpoint(toy, monkeypatch):
+    monkeypatch.setattr("livesteer.rank.log.opening.LogSource.send", lambda *_: None)  # which uses a real thread
     with World(Shape(toy=toy)) as world:
         user = begin(world, ["wet"])
         world.run(3)

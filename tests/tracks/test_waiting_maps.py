@@ -157,6 +157,61 @@ def test_a_new_track_is_refused_while_the_store_has_no_room(monkeypatch):
         check(read(user, "peak"))
 
 
+def test_a_forgotten_tracks_map_of_format_5_names_the_steps_that_it_may_lack():
+    async def write(store, sheet, version):
+        """Under the name that format 5 gave it, and as a resume could leave it."""
+        sheet.account.step -= 3
+        await store._write({str(sheet.order.index): (sheet, version)})
+
+    with World(Shape(toy=Sea)) as world, patch.object(TrackStore, "write", write):
+        user = begin(world, ["peak"])
+        world.run(1)
+        user.call(lambda run: run.forget("peak"))
+        world.until(lambda: world.roles["gateway0"].past.copies.holdings.notes.get("sheet/1/peak"), "no copy")
+        leave_only_gateways(world)
+        assert not read(user, "peak", allow_partial=True).complete
+
+
+def test_the_log_keeps_where_each_attempt_began(monkeypatch):
+    monkeypatch.setattr("livesteer.log.resume.MOVES_MAX", 2)
+    with World(Shape(toy=Sea)) as world:
+        begin(world, ["peak"])
+        for _ in range(3):
+            reach(world, world.job.step + 30)
+            end(world)
+            world.launch(world.job.around_closing[-1])
+            world.until(world.is_whole, "no resume")
+        assert [it[0] for it in world.roles["gateway0"].log.origins] == [2, 3, 4]
+
+
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 1959: the names of a track's maps are used again")
+def test_a_track_keeps_any_number_of_maps_that_fit_the_store(monkeypatch):
+    monkeypatch.setattr("livesteer.gateway.track_store.STORED_MAX", 6)
+    with World(Shape(toy=Sea)) as world:
+        user, first = keep(world, 5)
+        reach(world, first + 80)
+        check_kept(user, [first + 40 - first % 5])
+
+
+class SkewedSea(Sea):
+    """The clock of rank 1 is half a step behind."""
+
+    def declare(self):
+        super().declare()
+        publish = self.steering.publish
+        self.steering.publish = lambda step, time: publish(step, time - (0.05 if self.rank == 1 else 0.0))
+
+
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 1961: each rank finds a map's step by its own clock")
+def test_a_map_by_time_is_kept_though_the_ranks_clocks_differ():
+    with World(Shape(toy=SkewedSea)) as world:
+        world.boot()
+        (user := world.user("ada")).call(lambda run: run.objects())
+        user.call(lambda run: run["sea"].track("peak", "h", shape=SHAPE, keep_every_time=2.0))
+        reach(world, 70)
+        assert user.call(lambda run: run["sea"].kept("peak", at_time=4.5)).step in (40, 41)
+
+
 class TimedSea(Sea):
     """It gives its model time to `apply`, so a paused step has one."""
 

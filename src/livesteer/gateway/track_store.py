@@ -239,7 +239,7 @@ class TrackStore:
         tiles = Tiles(head.order.args["how"], head.order.args["shape"])
         for part in parts:
             await self._copies.here(partial(_unpack, tiles, part))
-        return Sheet(head.order, head.attempt, head.account, tiles, [], head.ended)
+        return Sheet(head.order, head.attempt, head.account, tiles, [], head.ended, _steps_in_doubt(head))
 
     async def _read_format_4(self, name: str, index: int | None) -> Sheet | None:
         note = await self._past.get(f"track/{name}")
@@ -268,8 +268,16 @@ def _heads(store: Store) -> list[_Head]:
 
 
 def _heads_of_track(index: int, store: Store) -> list[_Head]:
-    """The newest attempt's comes first."""
-    return sorted(_heads_named(store, store.filled_notes(f"{SHEET}{index}.")), key=lambda it: -it.attempt)
+    """The newest attempt's comes first. A key of format 5 is the index alone, to which a backup may have added."""
+    names = [name for after in "./~" for name in store.filled_notes(f"{SHEET}{index}{after}")]
+    return sorted(_heads_named(store, names), key=lambda it: -it.attempt)
+
+
+def _steps_in_doubt(copy: _Head) -> int:
+    """A resume could cut a forgotten track's copy of format 5 short. Nothing tells that from unpublished steps."""
+    if "." in copy.key or copy.order.closed_step is None:
+        return 0
+    return max(copy.order.closed_step - 1 - copy.account.step, 0)
 
 
 def _is_final(copy: _Head) -> bool:

@@ -196,7 +196,7 @@ def fork(draft: Draft, past: Past, progress: Progress | None, revise: Iterable[i
         raise BadRequest(f"a run can fork {MOVES_MAX} times at most; start a new run")
     if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
         parent = (max(progress.attempt, 1), progress.step) if progress else (0, -1)
-        control = replace(control, origins=(*control.origins, (attempt, *parent))[-MOVES_MAX:])
+        control = replace(control, origins=(*control.origins, (attempt, *parent)))
     retested = control.retested & control.skipped
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, retested=retested)
     draft.save(attempt, _fitted(news))

@@ -74,10 +74,12 @@ class Steering:
         self._commands.failures.report = partial(self._publisher.report, "deserted")
         self._ledger = self._commands.ledger
         progress = self._commands.resumed
-        shelf = None
+        self._shelf = None
         if source.lookout and opening.cluster:
-            shelf = Shelf(source.lookout.folder, opening.cluster.run_id, opening.attempt, comm.rank, comm.size)
-        self._boundary = Boundary(timed, opening, self._writer, self._publisher, self._commands, self._objects, shelf)
+            self._shelf = Shelf(source.lookout.folder, opening.cluster.run_id, opening.attempt, comm.rank, comm.size)
+        self._boundary = Boundary(
+            timed, opening, self._writer, self._publisher, self._commands, self._objects, self._shelf
+        )
         self.step = progress.step
         self.attempt = opening.attempt
         self._incarnations = self._commands.incarnations
@@ -403,6 +405,8 @@ class Steering:
         Call it on all ranks. Rank 0's path is listed. It never waits, except briefly for a gateway after `close`.
         """
         self._commands.saves.note_whole(path, self.step, self._sensor)
+        if self._shelf:
+            self._shelf.note_listed(path)
 
     def close(self) -> frozenset[str]:
         """End the run, and wait until the log has every outcome. Collective.

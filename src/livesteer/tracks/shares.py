@@ -5,10 +5,14 @@ run's folder, and the checkpoint only names them. That folder may be shared, or 
 
     runs/RUN_ID/shares/CHECKPOINT/RANK            the share, and then its CRC-32
     runs/RUN_ID/shares/CHECKPOINT/(RANKS + RANK)  likewise, if a `publish` has followed (early_checkpoints.py)
+    runs/RUN_ID/shares/listed/DIGEST              "CHECKPOINT PATH", for a path that the solver has given to `saved`
+
+The newest checkpoints' files are kept, and so are those of any listed one for as long as its path exists.
 """
 
 from __future__ import annotations
 
+import hashlib
 import logging
 import os
 import re
@@ -30,6 +34,7 @@ _KEPT_BYTES_MAX = 2 << 30
 _KEPT_FILES_MAX = 1 << 16
 _WAIT_S, _BYTES_PER_S = 2.0, 20e6  # A slower disk is left to finish in the background.
 _CRC_BYTES = 4
+_LISTED = "listed"
 _FILE = re.compile(r"\d[\w-]*/\d+")
 logger = logging.getLogger(__name__)
 
@@ -77,6 +82,8 @@ class Shelf:
         self._folder = folder
         self._run_id, self.attempt = run_id, attempt
         self._rank, self.ranks = rank, ranks
+        self._last: Path | None = None  # of the last checkpoint, until it is listed
+        self._tends = rank == 0  # Some other ranks do too, where each machine has its own folder.
         self._written = Event()
         self._written.set()
 
@@ -86,6 +93,7 @@ class Shelf:
     def leave(self, step: int, published: int, share: bytes, grids_bytes: int, completes: bool = False) -> Path:
         """Returns the checkpoint's folder. A disk that hangs is waited for once, and one that fails costs the share."""
         place = self.place(step, published)
+        self._last = self._last if completes else place
         bytes_of_all = max(grids_bytes, len(share) * self.ranks)  # a guess
         kept = max(min(_KEPT_BYTES_MAX // bytes_of_all, _KEPT_FILES_MAX // self.ranks, KEPT_MAX), KEPT_MIN)
         if not self._written.is_set():
@@ -93,6 +101,31 @@ class Shelf:
             return place
         self._start(partial(self._write, place, self._rank + self.ranks * completes, share, kept), len(share))
         return place
+
+    def note_listed(self, path: str | os.PathLike[str]) -> None:
+        """The solver has the last checkpoint at this path. It never waits."""
+        place, self._last = self._last, None
+        if place and self._tends:
+            with suppress(RuntimeError):  # at the limit of threads
+                Thread(target=self._list, args=(place, os.fsencode(os.path.abspath(path))), daemon=True).start()
+
+    def _list(self, place: Path, path: bytes) -> None:
+        with suppress(OSError):
+            _make_folder(listed := self.home / _LISTED)
+            (draft := listed / f"draft-{self._rank}-{place.name}").write_bytes(b"%s %s" % (place.name.encode(), path))
+            draft.replace(listed / hashlib.sha256(path).hexdigest())
+
+    def _still_listed(self) -> set[str]:
+        """The checkpoints that the solver has not deleted or written over."""
+        names = set()
+        for entry in (self.home / _LISTED).glob("*"):
+            with suppress(FileNotFoundError):
+                name, _, path = entry.read_bytes().partition(b" ")
+                if os.path.exists(path):
+                    names.add(name.decode())
+                elif not entry.name.startswith("draft-"):
+                    entry.unlink()
+        return names
 
     def spill(self, memory: Path, name: Path, pieces: Iterable[Any], size: int) -> None:
         """Leave a map's share on the disk of the node that has this shared memory. Raises OSError if it can't."""
@@ -128,6 +161,7 @@ class Shelf:
     def _write(self, place: Path, number: int, share: bytes, kept: int, written: Event) -> None:
         try:
             made = [it for it in (self.home.parent.parent, self.home.parent, self.home, place) if _make_folder(it)]
+            self._tends = self._rank == 0 or place in made
             with (draft := place / f"draft-{self._rank}").open("wb") as file:
                 file.writelines([share, _crc_of(share)])
                 file.flush()
@@ -137,7 +171,8 @@ class Shelf:
             for folder in (place, *[it.parent for it in made]):
                 sync_folder(folder)
             if place in made:  # On each file system, only one rank has made it.
-                for old in sorted([it for it in os.listdir(self.home) if it < place.name])[: 1 - kept]:
+                older = sorted([it for it in os.listdir(self.home) if it < place.name])[: 1 - kept]
+                for old in set(older) - self._still_listed() if older else ():
                     shutil.rmtree(self.home / old, ignore_errors=True)
         except OSError as error:
             if not written.is_set():
