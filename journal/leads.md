@@ -5,7 +5,6 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 ## Admitted before, and not yet tried
 
 - A great overload delays acks.
-- Saltmarsh's own links between machines aren't encrypted.
 - Solvers with no reduction are overcharged for an agent on their cores, since their slack [can't be read](agent-placement.md).
 
 ## The log
@@ -14,11 +13,10 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 - Over 2,048 revised outcomes during a gateway's outage may overflow the ring of actions' receipts. Three gateways that admit schedules at once have a margin of only 48.
 - An earlier release's log is refused if `sqlite3` folded its `-wal` file after a crash. The error gives the way out.
-- A live copy of a member's folder may hold a pair's note that is newer than its journal, and a second restart before founding may lose the note. The pair would then wait for the third.
+- A live copy of a member's folder may hold a pair's note that is newer than its journal. The pair would then wait for the third.
 - An agent that gets SIGTERM after the ranks have closed loses its node's last step, and the gap then blames its link. Seen once.
 - A resume from a later checkpoint can replace a revised failure's text, and the history can name ranks that the resume lacks.
 - One trial of three members printed two tracebacks, which were not kept, and recovered.
-- Status twice showed an older budget just after all roles restarted.
 
 ## Solvers
 

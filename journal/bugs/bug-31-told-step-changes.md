@@ -30,6 +30,8 @@ client was told changes, and `reply.attempt` tells the two apart.
 **Holding replies was tried, and dropped.** In the simulator, the gateway held each reply until the steps of all the commands in it were saved. While the log couldn't be written, none of ten queries was then answered, against all ten without it.
 That is the only time at which the case can arise for more than a moment, and queries are promised to go on then. In plain use it would also put a sync of the log into every reply that follows a command.
 
+**That proof overlooks the gateway's marks.** Holding a reply until the step is in the log or in those [closes the case, and queries go on](../saving-before-showing.md). It was built and not kept: with syncs of 20 ms, the slowest 1% of queries took 18 ms in place of 5.
+
 **Nor do commands wait for a resume to catch up,** though one that is sent meanwhile changes steps that clients have seen. A run that blew up at step 1,000 would otherwise reach no new command before it blew up again.
 
 ## With a rank's death alone

@@ -18,3 +18,5 @@ Found by a model, testing the core. A client saw step 138, the rank died, and it
 
 **What no rule closes.** If every node is lost, and the gateway that gave the reply too, nothing that lives knows the step. Only its sender can then state it, with `seen`. Saving each step before it is shown would [stop queries with the log](bug-31-told-step-changes.md).
 That is an expected failure in `tests/races/test_limits_of_resumes.py`.
+
+**The gateway's marks could close it.** [Two designs were built](../saving-before-showing.md), and neither was kept. Syncing each step before it is shown slows queries, and a bound that is saved ahead can leave an acked command unapplied.

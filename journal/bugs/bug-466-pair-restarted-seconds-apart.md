@@ -17,3 +17,6 @@ Keeping the third out until the partner has joined would make that safe. It need
 
 **Tests.** `test_the_founder_may_stop_before_its_partner_has_joined`, in `tests/log/test_member_pairs.py`. Its `ended` case failed without either half of the fix, and `killed` and `out of time` are expected to fail. [Seals](../log-absent-member.md#seals) don't close it: the founder has broken its own by then.
 The finder's case, in `tests/log/test_operating_own_etcd.py`, passed 30 of 30 under load.
+
+**Found again,** by a model that killed both members a second time, just as they had deleted their notes. A blind kill about a second after the restart hit that interval in one of two runs.
+Its proposal was to keep the note until founding has ended. That doesn't help the founder, whose note names a folder that is no longer its newest, and it is unsafe for the partner, by the proof above. It was not built.
