@@ -6,10 +6,10 @@ A model found it with a stall of 40 ms in one rank's third frame. The median wai
 
 **Cause.** The third frame's time was believed outright. Only frames corrected that price, and it kept them from being made.
 
-**Fix.** The first frames' price is the least of their times. In each period with no frame, the price falls a quarter of the way to the least of the last 32 times.
+**Fix.** The first price is the lesser of the second and third frames' times. In each period with no frame, the price falls a quarter of the way to the median of the last 32 times.
 
-**What failed, and what is left.** The finder's patch fell towards the least time of the whole run. By reading, a solver whose mesh had grown would then have tried frames again for ever, so only recent times count.
+**What failed, and what is left.** The finder's patch fell towards the least time of the whole run. By reading, a solver whose mesh had grown would then have tried frames again for ever, so only recent times count. The first fix still took the least of those, and of the first three. That broke `test_looks_that_take_long_are_spaced_as_far_as_the_budget_needs`, adding 219% to the step: the first frame, and one that follows answers, are not charged for fetching the arrays, so a single reading can be far too low as well. A spell that begins in a run's first dozen frames is still believed.
 
-**Test.** Three tests of prices in `tests/budget/test_stalls.py`.
+**Test.** Four tests of prices in `tests/budget/test_stalls.py`.
 
-**Cost.** A solver whose frames have really just grown dear tries them again, until 32 have been timed.
+**Cost.** A solver whose frames have really just grown dear tries them again, until 17 have been timed.

@@ -74,3 +74,10 @@ def test_the_price_of_frames_recovers_from_a_spell_of_stalls_though_none_is_kept
 
 def test_frames_that_have_long_been_expensive_keep_their_price(tmp_path):
     assert price_after_a_rest(Scene(tmp_path).publisher, 60) > 0.025
+
+
+def test_a_frame_that_was_spared_the_fetching_of_its_arrays_does_not_set_their_price(tmp_path):
+    publisher = Scene(tmp_path).publisher
+    for number, spent_s in enumerate((1e-4, 0.6, 0.6, 1e-4, 0.6)):
+        publisher.note_frame(spent_s, afresh=number < 3)
+    assert min(publisher.plan_frames(True, 0.0) for _ in range(30)) > 0.5

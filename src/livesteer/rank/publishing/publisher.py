@@ -6,6 +6,7 @@ import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
+from statistics import median_low
 from time import monotonic, thread_time
 from typing import Any
 
@@ -29,7 +30,7 @@ from livesteer.wire import codec
 
 _HYSTERESIS = 2
 _BARE_S = 1e-4  # A frame with no copies takes at least so long, until later ones have been timed.
-_TIMES_KEPT = 32  # A spell of stalls spoils the times of fewer frames than this before frames are given up.
+_TIMES_KEPT = 32  # A spell of stalls ends frames before it has spoiled half of so many times.
 _NAMED_BYTES_PER_S = 1e6  # how fast unannounced writes are looked for
 _LENT_CHECKED_MAX = 16
 _IMMUTABLE = (float, int, bool, str, type(None))
@@ -198,8 +199,8 @@ class Publisher:
         bare_s = max(spent_s - sum([sum(it.costs.spent_s.values()) for it in self._showings.values()]), 0.0)
         self._bare_times_s.append(max(bare_s, _BARE_S))
         self._was_timed = True
-        if afresh:
-            self._bare_s = min(self._bare_times_s)
+        if afresh:  # The first frame may be cold, or may not have been charged for fetching its arrays.
+            self._bare_s = min(list(self._bare_times_s)[1:] or self._bare_times_s)
         else:
             self._bare_s += (min(bare_s, 3 * self._bare_s + _BARE_S) - self._bare_s) / 6
 
@@ -214,7 +215,7 @@ class Publisher:
         They have all fields if that takes only `free_s`. If nobody is watching, they are of use only with all.
         """
         if self._bare_times_s and not self._was_timed:  # While no frame is kept, none can correct a stall's reading.
-            self._bare_s -= max(self._bare_s - min(self._bare_times_s), 0.0) / 4
+            self._bare_s -= max(self._bare_s - median_low(self._bare_times_s), 0.0) / 4
         self._was_timed = False
         had_all, now = not any([it.unread for it in self._showings.values()]), monotonic()
         has_all = not is_watched or self.expected_s(whole=True) <= free_s * (_HYSTERESIS if had_all else 1)
