@@ -34,6 +34,8 @@ The options that lost were weighed on paper.
 - I first entered the context manager through click's `with_resource`. Older releases of click, which we allow, may close such a resource with no exception, and a refused restore would then have ended the old log. It is a plain `with` now.
 - `--gone` made the finder's script pass, but the branch could not start: it has its parent's hosts, and a new etcd needs all its members. Moving it from its own seed asked for `--accept-loss`, since the seed named the parent as its source. A branch's seed now forgets its source, and the tool prints the line to run. With one of three hosts and its disk lost, and the other disks out of reach, a take-over from a backup and that move kept the commands and the record.
 - A restore followed an ended log for one hop only, and compared generations, which a run of `livesteer run` lacks. It now follows the whole chain.
+- I gave the [seeded operator](one-home.md#what-the-seeded-operator-found) a take-over as one more move. One seed of 400 then had a backup succeed with no commands, and led to three mistakes of mine. A refused take-over left its note in a copy, since it took the home's note for an earlier one. A gateway in that closed folder made an empty log. And any beginning excused a home that was out of reach, where it should excuse only an end. Each has a test now.
+- That operator also forked the run in two seeds of 150, by copying a branch to machines that share nothing before its first start. That is [the limit which any new folder has](one-home.md#what-no-file-can-show), so it now starts each branch at once, as it does after `init`.
 
 ## What it costs
 

@@ -127,9 +127,26 @@ def test_a_restore_of_an_old_backup_follows_a_chain_of_take_overs(site, parent):
     assert ack(site.home / "third", 1) == [4]
 
 
-def test_a_take_over_that_is_refused_leaves_the_parent_going(site, parent):
+@pytest.mark.parametrize("in_a_copy", [False, True])
+def test_a_take_over_that_is_refused_leaves_the_parent_going(site, parent, in_a_copy):
+    site.folder = shutil.copytree(parent, site.home / "copy") if in_a_copy else parent
     assert "cannot skip" in take_over(site, "mended", "--skip", 7, code=2)
-    assert ack(parent, 1) == [2] and not (site.home / "mended").exists()
+    assert ack(site.folder, 1) == [2] and not (site.home / "mended").exists()
+
+
+def test_a_take_over_in_a_folder_whose_home_is_out_of_reach_asks_for_adopt(site, parent):
+    site.folder = parent.rename(site.home / "renamed")
+    assert "run `livesteer adopt`" in take_over(site, "mended", "--accept-loss", code=2)
+    tool(site, "adopt")
+    assert ack(take_over(site), 1) == [2]
+
+
+def test_a_gateway_makes_no_log_in_a_closed_folder_that_has_none(site):
+    tool(site, "init")
+    early = shutil.copytree(site.folder, site.home / "early")
+    ack(site.folder, 1)
+    mended = take_over(site)
+    assert f"has gone on in {mended}" in refusal(early) and not any(early.rglob("*.sqlite"))
 
 
 def test_a_take_over_that_is_killed_at_any_point_can_be_run_again(site):

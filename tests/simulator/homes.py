@@ -10,6 +10,7 @@ The operator is careless about which folder is the newest, and keeps only these 
 - An older copy is never put in the home's place, and a folder that was handed to another host is copied there once.
 
 A `Reckless` operator also copies such a folder at will, and keeps a home that a restore could read.
+A `Mending` one also takes the run over from any folder, and keeps every parent.
 """
 
 from __future__ import annotations
@@ -18,6 +19,7 @@ import os
 import shutil
 import socket
 from collections import Counter
+from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import count
@@ -78,9 +80,12 @@ class Operator(ExitStack):
             self._copy_to(self._home, SHARED)
         assert self._ack(self._random.choice(self._folders))
 
-    def play(self, turns: int) -> None:
+    def moves(self) -> list[Callable[[Folder], None]]:
         moves = [self.start] * 4 + [self.copy] * 3 + [self.wake, self.back_up, self.replace] * 2
-        moves += [self.rename, self.untar, self.restore, self.move, self.adopt]
+        return [*moves, self.rename, self.untar, self.restore, self.move, self.adopt]
+
+    def play(self, turns: int) -> None:
+        moves = self.moves()
         for _ in range(turns):
             folder = self._home if self._random.random() < 0.4 else self._random.choice(self._folders)
             self._log_in(self._random.choice(MACHINES) if folder.disk == SHARED else folder.disk)
@@ -289,3 +294,18 @@ class Reckless(Operator):
             self._note("kept the old home", old)
             self._home = folder
         self._leave_others_for(folder)
+
+
+class Mending(Operator):
+    def moves(self) -> list[Callable[[Folder], None]]:
+        return [*super().moves(), *[self.take_over] * 5]
+
+    def take_over(self, folder: Folder) -> None:
+        """A gateway that was left open stays so. As after `init`, the new folder is started before it is copied."""
+        if folder.disk not in (SHARED, self._gateway(folder)):
+            return
+        name = self._free_name(folder.disk, f"branch{next(self._serial)}")
+        if self._tool(folder, "branch", self._path(new := Folder(folder.disk, name)), "--take-over")[0]:
+            assert self._commands(new) == self._acked, "a take-over lost acked commands"
+            self._folders.append(new)
+            assert self._ack(new)

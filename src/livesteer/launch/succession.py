@@ -33,7 +33,7 @@ def succeeding(folder: Path, places: Sequence[Place]) -> Iterator[list[str]]:
     with ExitStack() as undo:
         for place, old in [it for it in others if not home.restored_into(*it)]:
             with suppress(OSError):  # `end_log` says so if the folder can't be written.
-                if not endings.is_unfinished(place, old):
+                if not endings.beginning_in(place, old).exists():  # That of a tool that was killed must stay.
                     undo.callback(_give_up, place, old)
                 endings.note_beginning(folder, place, old)
                 if not old.log.endpoints and home.holds_end(place, old):

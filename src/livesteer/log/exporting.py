@@ -147,7 +147,8 @@ def _held_against_home(source: _Source, folder: Path, cluster: Cluster, doubts_c
     if not ((log or marks.read_marks(marks_in(folder, cluster))) and home.is_copy(folder, cluster, log)):
         return source
     found = home.find(log, folder, cluster) if log and doubts_copy else None
-    if found and found.state is home.Is.UNKNOWN and endings.is_unfinished(folder, cluster):
+    is_ended = found and found.state is home.Is.UNKNOWN and found.home and found.home.is_end
+    if is_ended and endings.is_unfinished(folder, cluster):
         found = None  # The log names a successor that was removed before it had been finished.
     if found and found.state in (home.Is.BEHIND, home.Is.UNKNOWN):
         is_own = found.way[0].path.is_relative_to(folder.resolve())

@@ -119,6 +119,8 @@ async def open_log(
     try:
         if run_folder and isinstance(store, SqliteStore) and not ending:
             ending = await _take_home(store, run_folder, cluster)
+        if ending and isinstance(store, SqliteStore) and not store.path.exists():
+            raise Damaged(ending)  # Opening would make an empty log, which could later pass for the run's.
         log = await _open_when_there(store, cluster, gateway_index, heeded, waits, vet)
     except BaseException as error:
         await store.close()
