@@ -15,7 +15,7 @@ Raising the samples that the ranks keep was weighed and not built: every later c
 
 A node that a resume left out was at first not asked for its shares, since questions went by ranks. An agent now says that it holds an earlier attempt's, and is asked whether it has ranks or not.
 
-**A physical limit.** From the moment that the ranks let a track go until a gateway has stored it, each share has one copy, in its node's shared memory. If that memory is destroyed meanwhile, or 64 newer maps wait behind it, the map is lost and reading it raises.
+**A physical limit.** From the moment that the ranks let a track go until a gateway has stored it, each share has one copy. That [moves from shared memory to the disk](bug-1951-nodes-evict-maps.md) within seconds, if the node's agent runs. If it is destroyed meanwhile, the map is lost and reading it raises.
 The ranks let go only after 32 more tracks or 16 million samples were forgotten, so no gateway can have reached that node for all that time. To close the window, the ranks would have to wait for a gateway, or hold tracks without bound. A resume from before the `forget` makes the map again.
 
 **Test.** The cases with `held=8` in `tests/tracks/test_overtaken_reads.py`, whose last test guards against the undone fix, and `tests/tracks/test_lost_copies.py`, which also destroys a share.

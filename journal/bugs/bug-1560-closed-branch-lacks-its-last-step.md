@@ -1,6 +1,6 @@
 # Bug 1560: a closed branch lacks the step at which it stood
 
-State: partly fixed
+State: fixed
 
 A model found it, following the manual with a solver of its own.
 
@@ -21,6 +21,6 @@ If it then raises `SystemExit` on every rank, the ranks close before they leave,
 | Store the paused step's maps | Copies are versioned by step, so that copy would keep out the finished step's. It gives no rows |
 | Make the step the last for the solver's own handler too | Nothing tells beforehand a handler that exits from one that asks for a checkpoint. Closing the run would break the second kind, and the alarm could kill it while it saves |
 
-**What is left.** A handler that calls C's `exit` or `os._exit` never returns, so the ranks can't close. As after any death, the tracks have no final map, and asking for one raises.
+A handler that calls C's `exit` or `os._exit` never returns, so the ranks can't close. They therefore leave their snapshots on the node before it runs. Once ranks have died, a gateway stores any whole snapshot of their last step, and the launcher waits for that. It costs one copy of each track at such a signal.
 
 **Tests.** `tests/system/test_closed_branches.py`, and `test_a_closed_branch_keeps_the_step_at_which_it_stood` in `tests/bmi/test_command.py`.

@@ -11,6 +11,6 @@ A model saw it in two of four resumed runs. The simulator shows it with no resum
 **Fix.** For a step or time beyond its own, the gateway first asks the nodes which maps they hold, and waits until it has heard of the newest one's step. If it hears no rank, any later map may be due, so it raises `Incomplete`.
 Waiting for the asked step was rejected, since a time far ahead is the way to ask for the newest map.
 
-**What is left.** A map that found no room on any node is known to be lost only once the gateway has heard of its step.
+A map that found no room on any node was [bug 1953](bug-1953-unheard-loss-gives-the-map-before.md).
 
 **Tests.** In `tests/tracks/test_interim_maps.py`, the new connection's and the cut-off gateway's.

@@ -6,7 +6,7 @@ A model found it in release 0.3.0, with the gateway frozen as the job ended. The
 
 **Cause.** A gateway that doesn't answer was taken for one that has ended.
 
-**Fix.** A role goes on waiting while a gateway is silent, and gives up early only if its port refuses. That leaves a gateway that is down and comes back, which needs the nodes to know what has been saved, and has a fix of its own.
+**Fix.** A role goes on waiting while a gateway is silent, and gives up early only if its port refuses. That leaves a gateway that is down and comes back, which needs the nodes to know what has been saved, and is [bug 1950](bug-1950-long-outage-loses-rows.md).
 
 **Test.** A case of `tests/launch/test_collecting.py` failed before.
 

@@ -13,9 +13,11 @@ Three cases still raise `Incomplete`: the steps between an earlier copy and the 
 
 The shares of up to 4,096 checkpoints are now kept, where it was 256, within the same 2 GiB and 65,536 files. That makes the first case above whole for a `duration` too.
 
+The shares of a checkpoint that the solver has listed with `saved` now stay for as long as its path exists and holds no later one. The solver's own pruning bounds those. We rejected keeping all shares until the disk is short: a quota doesn't show as free space, and 4,096 files a checkpoint could use up the one that the solver needs. `tests/tracks/test_shares.py` has the test.
+
 **Why the rest can't be cured,** short of an unbounded disk or a checkpoint that waits:
 
-- The library can't know which checkpoints the solver still has. Shares differ at each, so any bound on the disk drops one that may be wanted.
+- The library can't know which unlisted checkpoints the solver still has. Shares differ at each, so any bound on the disk drops one that may be wanted.
 - A `duration` at a later step is a sum. Two runs can have the same sum and different parts of it before the checkpoint, so no later copy can tell. Nor can the new attempt, unless the solver is exact to the bit, which nothing shows.
 - A rank that doesn't call `checkpoint()` isn't told of it, and has folded further steps by the time that it could be.
 

@@ -12,7 +12,9 @@ One broadcast of the whole would stop a step and give every rank a copy. So each
 **Cost.** It moves 16 MB a second at most, and less while commands are over their rate, so 256 MB take 16 s or more. That time is charged to commands. We did not time a large one.
 A node whose agent is merely slow holds the array twice until it applies.
 
-**What is left.** A node with no room for the array can't apply it, and nor can any if every copy is lost. The command has been acked, so it may not be passed over, and later ones wait.
+A node with no shared memory for the array now keeps it on [its disk](../waiting-on-disk.md), and the ranks map it from there. That holds for its agent and for the relay. It took no new wait, and we did not time it.
+
+**What is left.** A node whose disk is full too can't apply it, and nor can any if every copy is lost. The command has been acked, so it may not be passed over, and later ones wait. A take-over can skip it.
 Private memory would serve the first case, but at a copy for each rank it could end the job. Where all agents share cores, the first to fetch it still goes at the budget's pace, which only speed work can help.
 
-**Tests.** `tests/bulk/test_behind_an_array.py` runs real processes, since the simulator has no large arrays. The node with no room is expected to fail. A folder in the file's place stands in for full memory there.
+**Tests.** `tests/bulk/test_behind_an_array.py` runs real processes, since the simulator has no large arrays. A folder in the file's place stands in for full memory there. `tests/bulk/test_blob_file.py` has the agent's half.

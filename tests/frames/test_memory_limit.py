@@ -16,6 +16,7 @@ from livesteer.agent.bulk.blob_file import BlobFile
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
 from livesteer.frames import room
+from livesteer.frames.reader import FrameLost
 from livesteer.model.entries import Blob
 from livesteer.tracks import snapshot
 from livesteer.tracks.spill import Spill
@@ -83,6 +84,16 @@ def test_with_room_for_one_frame_the_newest_is_kept_and_with_none_the_cause_is_n
     for _ in range(12):
         assert (field(private(scene), "level") == scene.step).all() and job.left() >= MARGIN
     assert not scene.frames.problem()
+
+
+@pytest.mark.xfail(strict=True, raises=FrameLost, reason="bug 1962: a frame can name only shared memory")
+def test_closing_with_no_room_for_a_copy_keeps_a_lent_field(job, tmp_path):
+    scene = Scene(tmp_path, cells=512)
+    scene.advance()
+    job.used = LIMIT
+    scene.publisher.close()
+    frame = scene.frames.frame(1, scene.serial)
+    assert frame and (field(frame, "level") == 1).all() and frame.intact()
 
 
 def test_frames_give_way_to_a_solver_that_grows_and_to_a_request_that_waits(job, tmp_path):

@@ -80,28 +80,24 @@ def test_whole_maps_are_stored_behind_pages_of_those_that_lack_a_share(monkeypat
 def test_a_map_that_found_no_room_is_named_before_the_gateway_has_heard_of_its_step():
     with World(Shape(toy=Sea, lane="boundary")) as world:
         _, first = keep(world, 10)
-        reach(world, (lost := first + 40 - first % 10) - 5)
-        with patch.object(rank_tracks, "_write", FULL), patch.object(Spill, "prepare", FULL):
-            fresh = world.user("ben").ready()
-            fresh.call(lambda run: run.objects())
-            world.until(lambda: world.job.step > lost, "no step")
-        assert world.roles["gateway0"].run_state.step < lost
-        with pytest.raises(Incomplete, match="was lost"):
-            fresh.call(lambda run: run["sea"].kept("peak", at_step=lost))
+        for lost in range(start := first + 40 - first % 10, start + 200, 40):
+            user = world.user(f"user{lost}")
+            user.call(lambda run: run.objects())
+            reach(world, lost - 5)
+            with patch.object(rank_tracks, "_write", FULL), patch.object(Spill, "prepare", FULL):
+                world.until(lambda lost=lost: world.job.step > lost, "no step")
+            with pytest.raises(Incomplete, match="was lost"):
+                user.call(lambda run, lost=lost: run["sea"].kept("peak", at_step=lost))
 
 
-def forget_many(world, user, count):
-    """Returns the first one's order."""
-
+def forget_many(user, count):
     async def come_and_go(run):
         await define(run, ["peak"])
         await (await run.forget("peak")).wait()
 
-    order = user.call(lambda run: run.orders())[0].index
     user.call(lambda run: run.forget("low"))
     for _ in range(count):
         user.call(come_and_go)
-    return order
 
 
 def test_a_final_map_outlasts_many_newer_ones_and_its_nodes_memory(monkeypatch):
@@ -109,7 +105,7 @@ def test_a_final_map_outlasts_many_newer_ones_and_its_nodes_memory(monkeypatch):
     with World(Shape(toy=Sea)) as world:
         user = begin(world, ["low"])
         with patch.object(TrackStore, "write", side_effect=Unavailable("the disk hangs")):
-            forget_many(world, user, 70)
+            forget_many(user, 70)
             world.run(8)
             world.job.kill()
             for number, node in enumerate(world.cluster.nodes):

@@ -23,7 +23,7 @@ from livesteer.wire import tree
 
 T = TypeVar("T")
 OVERDUE_S = 3.0  # Gateways say what they have stored about once a second.
-_WAIT_S = 2.0  # for the disk, as an agent starts or ends
+_WAIT_S = 2.0  # for the disk, as an agent ends
 _COPY_BYTES = 1 << 20
 logger = logging.getLogger(__name__)
 
@@ -40,19 +40,23 @@ class Keeper:
         self._trouble = ""
 
     async def start(self) -> None:
-        self._task = asyncio.ensure_future(self._load())
-        await asyncio.wait([self._task], timeout=_WAIT_S)
+        """Before any recall, which would otherwise be told that those turns are lost."""
+        with suppress(OSError):
+            for offer in await self._on_disk(self._spool.load):
+                self._backlog.note_spilled(offer)
+            await self._on_disk(self._spill.tidy)
 
     async def close(self) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(_WAIT_S):
-                await asyncio.wait(filter(None, [self._task]))
+                if self._task:
+                    await asyncio.wait([self._task])
                 await self._keep(overdue_s=0.0)
         self._thread.end()
 
     def tend(self) -> None:
         """Call it at least once a second, and when the backlog has grown."""
-        if self._task and self._task.done() and (monotonic() >= self._due_at or self._is_pressing):
+        if (not self._task or self._task.done()) and (monotonic() >= self._due_at or self._is_pressing):
             self._due_at = monotonic() + OVERDUE_S
             self._task = asyncio.ensure_future(self._keep(OVERDUE_S))
 
@@ -65,12 +69,6 @@ class Keeper:
 
     async def _on_disk(self, work: Callable[[], T]) -> T:
         return await self._thread.run(work)
-
-    async def _load(self) -> None:
-        with suppress(OSError):
-            for offer in await self._on_disk(self._spool.load):
-                self._backlog.note_spilled(offer)
-            await self._on_disk(self._spill.tidy)
 
     async def _keep(self, overdue_s: float) -> None:
         backlog = self._backlog
