@@ -39,6 +39,9 @@ typedef struct {
     double times[TIMES];
 } RestWords;
 
+/* 1 more than the last step that was published, and its model time. One store writes both. */
+typedef double Shown __attribute__((vector_size(16), aligned(8)));
+
 /* The numbers of one gateway's batches. */
 typedef struct {
     const int64_t *newest; /* on the board */
@@ -49,7 +52,7 @@ typedef struct {
 } Gateway;
 
 /* What `watch` is given, before each gateway's `newest`. */
-enum { WORDS, REST, OFFERED, VOTING, BALLOTS, STAGED, CALLS, WARY, PLACES, PLACE, VOTED, WATCHED };
+enum { WORDS, REST, OFFERED, VOTING, BALLOTS, STAGED, SHOWN, CALLS, WARY, PLACES, PLACE, VOTED, WATCHED };
 
 typedef struct {
     PyObject ob_base;
@@ -60,7 +63,7 @@ typedef struct {
     Gateway *gateway;
     long long published, reductions, have, calls, shown;
     double shown_step, proved, due_s, persistent, persistent_least;
-    char stirred, called, cramped, eventful, asked;
+    char stirred, assigned, called, cramped, eventful, asked;
 } Votes;
 
 #define WORD(name) (*(volatile int64_t *)it->at[name])
@@ -84,6 +87,7 @@ static PyObject *watch(Votes *it, PyObject *args) {
         PyObject *view = PyTuple_GET_ITEM(views, at);
         size_t size = at == WORDS ? sizeof(Words) + gateways * sizeof(Range) : at == OFFERED ? 8 * OFFERS : 8;
         if (at == REST) size = sizeof(RestWords);
+        if (at == SHOWN) size = sizeof(Shown);
         if (!PyMemoryView_Check(view) || (size_t)PyMemoryView_GET_BUFFER(view)->len < size) return malformed(), NULL;
     }
     if (!it->gateway && !(it->gateway = PyMem_Calloc(gateways + 1, sizeof(Gateway)))) return PyErr_NoMemory();
@@ -139,7 +143,7 @@ static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
     words->value = isnan(value) ? -INFINITY : value; /* a minimum over NaN depends on the order of the ranks */
     words->place = only(place);
     words->shown = only(it->shown);
-    words->news = -(it->stirred || it->called || args[3] == Py_True);
+    words->news = -(it->stirred || it->assigned || it->called || args[3] == Py_True);
     memcpy(words->offers, it->at[OFFERED], sizeof words->offers);
     words->kept = it->cramped ? 0 : it->published;
     words->persistent = it->persistent;
@@ -206,9 +210,11 @@ static PyObject *count_rest(Votes *it, PyObject *unused) {
 }
 
 /* True for a new step. Frames and answers are matched by counting, so all ranks must publish at the same. */
-static PyObject *note_publish(Votes *it, PyObject *given) {
-    double step = PyFloat_AsDouble(given);
+static PyObject *note_publish(Votes *it, PyObject *const *args, Py_ssize_t given) {
+    if (given != 2 || !it->views) return malformed(), NULL;
+    double step = PyFloat_AsDouble(args[0]), time = PyFloat_AsDouble(args[1]);
     if (PyErr_Occurred()) return NULL;
+    *(volatile Shown *)it->at[SHOWN] = (Shown){step + 1, time};
     if (step == it->shown_step) Py_RETURN_FALSE;
     it->shown_step = step;
     it->shown = (it->shown * 1000003ull + (uint64_t)(int64_t)step + 1) % DIGESTS;
@@ -245,7 +251,7 @@ static void release(Votes *it) {
 
 static PyMethodDef methods[] = {
     METHOD(cast, METH_FASTCALL),  METHOD(close_batches, METH_NOARGS), METHOD(count, METH_O),
-    METHOD(note_publish, METH_O), METHOD(take_batches, METH_NOARGS),  METHOD(watch, METH_VARARGS),
+    METHOD(note_publish, METH_FASTCALL), METHOD(take_batches, METH_NOARGS),  METHOD(watch, METH_VARARGS),
     METHOD(cast_rest, METH_FASTCALL), METHOD(count_rest, METH_NOARGS), {NULL},
 };
 
@@ -257,7 +263,7 @@ static PyMemberDef members[] = {
     OPEN(published, T_LONGLONG), OWN(reductions, T_LONGLONG), OWN(have, T_LONGLONG), OWN(calls, T_LONGLONG),
     OWN(shown_step, T_DOUBLE), OWN(proved, T_DOUBLE), OWN(due_s, T_DOUBLE),
     OPEN(persistent, T_DOUBLE), OPEN(persistent_least, T_DOUBLE), OPEN(stirred, T_BOOL), OWN(called, T_BOOL),
-    OPEN(cramped, T_BOOL), OPEN(eventful, T_BOOL), OPEN(asked, T_BOOL), {NULL},
+    OPEN(assigned, T_BOOL), OPEN(cramped, T_BOOL), OPEN(eventful, T_BOOL), OPEN(asked, T_BOOL), {NULL},
 };
 /* clang-format on */
 

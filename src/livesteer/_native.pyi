@@ -229,6 +229,7 @@ class Votes:
     persistent: float
     persistent_least: float
     stirred: bool
+    assigned: bool
     cramped: bool
     eventful: bool
     asked: bool

@@ -285,3 +285,16 @@ def test_a_client_leaves_a_gateway_that_has_lost_a_station(boot):
             assert answered(world, user.ask()).reply.complete
         world.run(1)
     mend()
+
+
+@pytest.mark.parametrize("steps", [3, 7, 11])
+def test_the_status_of_a_stalled_run_has_its_last_step_with_that_steps_time(start, steps):
+    world, user = start()
+    step = world.job.step + steps
+    world.until(lambda: world.job.step >= step, "the run is stuck")
+    thaw = world.freeze("rank1")
+    world.run(4)
+    found = status(user)
+    assert (found.state, found.time) == ("stalled", found.step / 10)
+    assert found.step == min([it.step for it in world.job.ranks]) - 1
+    thaw()

@@ -10,7 +10,6 @@ from livesteer.agent.processes import rank_state
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.staging import Stager
 from livesteer.frames import control
-from livesteer.frames.board import PASSED
 from livesteer.model.catalogue import Catalogue
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
@@ -91,8 +90,6 @@ class Reporter:
             catalogue = frames.declared()
         if (roster := (placed, self.stall, self._problem, self._dead, catalogue)) != self._roster:
             self._roster = roster
-            board = self._ranks.board
-            is_unsaid = self.stall not in ("", "dead") and not state.regular_from
             member = tree.Member(
                 self._node,
                 frames.ranks,
@@ -100,7 +97,7 @@ class Reporter:
                 stall=self.stall,
                 problem=self._problem,
                 dead=self._dead,
-                stands_at=board.ints[PASSED] - 1 if board and is_unsaid else -1,
+                stands_at=self._last_published() if self.stall else tree.NO_STEP,
             )
             uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
         receipts = self.receipts.take()
@@ -131,6 +128,11 @@ class Reporter:
             self._vitals = vitals
             uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
         return True
+
+    def _last_published(self) -> tuple[int, float]:
+        """The step and the model time of the rank that has come furthest."""
+        passed, time = max([it.floats[control.SHOWN : control.SHOWN + 2].tolist() for it in self._frames.readers])
+        return int(passed) - 1, time
 
     def timings(self, stamp: float) -> tree.Timings:
         return tree.Timings(stamp, self._work_s, ranks=self._frames.release)

@@ -39,6 +39,7 @@ WORK_S = 17  # a step, less this rank's waits for the others
 TROUBLED = 21  # not 0 while the rank has a problem
 PAUSED = 22  # 1 more than the step at which the rank stands, or 0
 UNTIMED = 23  # `apply` is given no time
+SHOWN = 24  # two float words: 1 more than the last step that was published, and its model time
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum
 _SIZES = [512, FRAME_RING * FRAME_ROW.size, SLOTS * 8, SLOTS * 8, SLOTS * 8, receipts.BYTES]

@@ -99,7 +99,7 @@ class RunState:
         self.published = False
         self.regular = False  # True if frames are fresh, so that the agents answer.
         self._stalls: set[str] = set()
-        self.stands_at = -1  # Every node that is heard has stalled, at this step or beyond. It is only for the status.
+        self.stands_at = tree.NO_STEP  # For the status: every node that is heard has stalled, there or beyond.
         # The run is stuck if no step finishes, and dead if a rank has died, so none will.
         self.stuck = self.dead = False
         self.stepped_at = self.lasting_at = self._clock()
@@ -306,7 +306,7 @@ class RunState:
         self._members = None
         members = [it for child in children.current if not child.silent for it in child.roster.members]
         stalls = {it.stall for it in members if it.state == "ok"}
-        self.stands_at = min([it.stands_at for it in members if it.state == "ok"], default=-1)
+        self.stands_at = min([it.stands_at for it in members if it.state == "ok"], default=tree.NO_STEP)
         self._stalls = stalls
         self.dead = "dead" in stalls
         catalogue = children.catalogue  # A rank out of reach may have declared a deleted object again.

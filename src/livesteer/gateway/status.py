@@ -80,7 +80,9 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     stations, homes = _cells(gateway)
     survey = Survey(cluster, gateway.index, gateway.children)
     state, (pieces, pieces_step) = _state(run_state, log), run_state.counts()
-    step = max(run_state.step, run_state.stands_at) if state == "stalled" else run_state.step
+    step, time = run_state.step, run_state.time
+    if state == "stalled" and run_state.stands_at[0] > step:
+        step, time = run_state.stands_at
     deaths = [death for it in run_state.members for death in it.dead] if state == "dead" else []
     releases = dict(sorted((gateway.children.releases() | {f"gateway{gateway.index}": OURS}).items()))
     stoppages = [gateway.recorder.broken, log.problem, log.store.stoppage]  # No command is acked.
@@ -118,7 +120,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         state,
         max(run_state.attempt, run_state.newest_attempt),
         step if run_state.is_current else None,
-        run_state.time if run_state.is_current else None,
+        time if run_state.is_current else None,
         vitals.step_s,
         run_state.allowance.share,
         gateway.budget(),

@@ -241,4 +241,5 @@ class Station:
 
 
 def _without_stalls(roster: tree.Roster) -> tree.Roster:
-    return replace(roster, members=[replace(it, stall="", stands_at=-1) if it.stall else it for it in roster.members])
+    members = [replace(it, stall="", stands_at=tree.NO_STEP) if it.stall else it for it in roster.members]
+    return replace(roster, members=members)

@@ -110,6 +110,9 @@ class Death(Struct, frozen=True, array_like=True):
     at: float | None  # This is Unix time, if the agent saw the rank end.
 
 
+NO_STEP = (-1, 0.0)
+
+
 class Member(Struct, frozen=True, array_like=True):
     node: str
     ranks: bytes
@@ -121,7 +124,7 @@ class Member(Struct, frozen=True, array_like=True):
     serial: int = 0  # Unless the agent is ok, this is the last frame that was heard from it.
     problem: str = ""  # Its ranks want clients to be told this.
     dead: tuple[Death, ...] = ()
-    stands_at: int = -1  # While they stall with no fresh frames to say so, its ranks have come to this step.
+    stands_at: tuple[int, float] = NO_STEP  # While they stall, its ranks have published this step and model time.
 
 
 class Roster(Message):

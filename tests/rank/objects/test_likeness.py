@@ -15,7 +15,6 @@ from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.objects.likeness import Likeness
 from livesteer.rank.objects.parameters import Parameters
 from livesteer.views.parameters import Values
-from tests.support import unmet
 
 UNLIKE = pytest.approx(np.nan, nan_ok=True)  # A series can hold it.
 DECLARED = {"power": params.typed(Param(5.0)), "weights": params.typed(Param(np.ones(3)))}
@@ -131,8 +130,3 @@ def test_a_command_that_leaves_them_unlike_shows_one_only_until_they_are_compare
 
     run([[[it] for it in ranks], Commanded(), [[it] for it in ranks]])
     assert reply(ranks[0])["power"] == UNLIKE
-
-
-@unmet("bug 833: ranks compare their values only now and then")
-def test_not_even_before_the_ranks_have_compared_them():
-    assert reply(parameters(), parameters(power=6.0))["power"] == UNLIKE

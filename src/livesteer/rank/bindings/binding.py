@@ -16,7 +16,7 @@ from enum import IntEnum
 from functools import partial
 from operator import is_
 from time import monotonic
-from types import FunctionType
+from types import FunctionType, SimpleNamespace
 from typing import Any, Protocol
 from weakref import WeakValueDictionary
 
@@ -165,6 +165,7 @@ class Bindings:
         self.answers: dict[Binding, Any] = {}
         self.writable: set[Binding] = set()  # Those whose answers have passed `check_writable`.
         self.on_access: Callable[[], object] | None = None
+        self.voter: Any = SimpleNamespace()  # Its `assigned` is set when the solver changes a parameter.
         self.stale = Stale.TABLES
         self.staging = Staging()
         self.is_updating = False  # True while `on_access` runs.

@@ -109,6 +109,7 @@ class Boundary:
         self._rhythm = accounts.rhythm
         self._effects = ExtraWork()
         self._voter = voter = Voter(commands, comm, writer, accounts, objects, gateways, publisher.report)
+        self._bindings.voter = voter
         pace = accounts.controller.orders if opening.attempt else MonitorsPace()  # A replay has no budget.
         self._duties = Duties(commands.orders, objects, comm, commands.resumed, shelf, pace, accounts.laps)
         self._duties.has_budget = accounts.has_budget = commands.pauses.has_budget
@@ -229,7 +230,7 @@ class Boundary:
         if presenter.passed_word[0] <= step:
             presenter.passed_word[0] = step + 1
         self._count_step()
-        voter.note_publish(step)
+        voter.note_publish(step, time)
         presenter.ordinal += 1
         commands.phase = PUBLISHED
         situation.is_chosen = presenter.is_deferring = False
@@ -327,7 +328,7 @@ class Boundary:
         commands = self._commands
         presenter = self.presenter
         published = after(commands.phase, PUBLISH, step)
-        self._voter.note_publish(step)
+        self._voter.note_publish(step, time)
         presenter.ordinal += 1
         if self._is_full or self._publisher.redeclared or self._objects.unshown or self._settled:
             self._finish_work(step, time)
@@ -731,6 +732,7 @@ class Boundary:
             self._voter.compare_due = False
             commands.update_objects()
             self._objects.compare(self._comm, self._attempt > 0)
+            self._voter.compare_assigned()
             sensor.end(UPKEEP)
         if is_due or self._may_use_objects():
             commands.update_objects()

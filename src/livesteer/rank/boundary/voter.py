@@ -2,8 +2,8 @@
 
 Every reduction has the same words, but most steps have nothing to decide, and a rank's caches are cold by then. So only
 the first few words are written and read at every step, natively. One of them says whether any rank has news: of
-commands, of declarations, or that the accounts are due. With no news the other words are alike on all ranks, so a
-reduction leaves them fit to be cast again.
+commands, of declarations, of parameters, or that the accounts are due. With no news the other words are alike on all
+ranks, so a reduction leaves them fit to be cast again.
 
 A solver with no reduction of its own has ballots too. While ranks hardly wait for them, each is one blocking reduction.
 Otherwise the rhythm gives them a span: one is cast at a boundary and counted that many steps later, so it makes a rank
@@ -25,7 +25,7 @@ from livesteer.budget import clock
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S
 from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
 from livesteer.frames.board import CALLS, LAST, PLACES, WARY
-from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING, WORK_S
+from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, SHOWN, STEP_S, VOTING, WORK_S
 from livesteer.frames.mailbox import STAGED, URGENT
 from livesteer.frames.outbox import PLACE
 from livesteer.frames.writer import OFFERS, FrameWriter
@@ -52,7 +52,7 @@ _OVERDUE = 3  # This is the last word of a short reduction. A rest's has the sam
 
 _TOPICS = struct.Struct("2d")  # The news begins with whether it is of commands, and of declarations.
 _ACCOUNTS = struct.Struct(f"{Accounts.WIDTH}d")
-_LIKENESS = struct.Struct(f"{Likeness.WIDTH}d")  # It is voted with the accounts.
+_LIKENESS = struct.Struct(f"{Likeness.WIDTH}d")  # It is voted with the accounts, and after an assignment.
 _BALLOT = struct.Struct(f"{Ballot.WIDTH}d")
 _APPLIED = struct.Struct("2d")
 _ACCOUNTS_AT = _TOPICS.size
@@ -96,6 +96,7 @@ class Voter(Votes):
     published: int  # The newest frame has this serial.
     cramped: bool  # True if this rank could not keep that frame.
     stirred: bool  # True if this rank has news of commands.
+    assigned: bool  # True if the solver has given a parameter another value since the last ballot.
     eventful: bool  # True if the last ballot had news.
     asked: bool  # True if the next boundary has questions to answer.
     _called: bool  # True if the next ballot is to settle the accounts.
@@ -121,7 +122,7 @@ class Voter(Votes):
         self.ballot = Ballot(commands.ledger, comm)
         self._urgency = Urgency(commands.ledger, commands.timeline)
         self._likeness = Likeness(comm, report)
-        self._noted: tuple[float, float] | None = None
+        self._noted: tuple[float, ...] | None = None
         self.persistent = inf
         self._shown_step = -1
 
@@ -174,10 +175,11 @@ class Voter(Votes):
         self._node = node
         writer = self._writer
         spare = np.zeros(2 + OFFERS, np.int64).data
-        own: list[Any] = [spare[2:], spare, spare[1:], spare[2:]]
+        own: list[Any] = [spare[2:], spare, spare[1:], spare[2:], np.zeros(2).data]
         shared: list[Any] = [spare[2:]] * (5 + self._gateways)
         if writer:
             own = [memoryview(writer.offers), writer.ints[VOTING:], writer.ints[BALLOTS:], writer.mailbox.ints[STAGED:]]
+            own.append(writer.floats[SHOWN:])
         if node:
             shared = [node.ints[CALLS:], node.ints[WARY:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
             shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
@@ -201,6 +203,11 @@ class Voter(Votes):
         """Call it before commands run tentatively. Ranks that then differ until the vote must not be said to."""
         if self._called and not self._noted:
             self._noted = self._likeness.cast(self._parameters())
+
+    def compare_assigned(self) -> None:
+        """Once no command stands on only some ranks, and before the step is shown. Collective."""
+        if self._likeness.is_suspect:
+            self._likeness.compare(self._parameters())
 
     def has_published(self, step: int) -> bool:
         return step == self._shown_step
@@ -363,6 +370,9 @@ class Voter(Votes):
             self._calls = self._accounts.calls
             _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._noted or self._likeness.cast(self._parameters()))
             self._noted = None
+        elif self.assigned:
+            _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
+        self.assigned = False
         _TOPICS.pack_into(self._news, 0, -commanded, -self._objects.changed)
 
     def _count_news(self, in_step: bool) -> None:
@@ -376,6 +386,8 @@ class Voter(Votes):
             if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
                 with self._sensor.aside(UPKEEP):
                     self._likeness.compare(self._parameters())
+        elif self._likeness.count_assigned(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
+            self.compare_due = True
         lacking = commanded and self.ballot.count(self._words[-Ballot.WIDTH :])
         self._news[:] = self._copy
         if lacking and self._may_relay():

@@ -2,6 +2,9 @@
 
 Each rank casts a digest of its values in the ballot. Digests also differ where a rank lacks an object, which is
 allowed, so a difference only makes the ranks compare value by value. Only combined votes decide when they do.
+
+All ranks cast theirs with the accounts. Between those ballots, one that has assigned a value casts it at once, and the
+others' words are 0. Those are heeded only if all ranks had the same digest, so that a sound solver's are still equal.
 """
 
 from __future__ import annotations
@@ -24,7 +27,7 @@ _SUBJECT = "parameters differ"
 class Likeness:
     """`report` takes a subject and a problem, or no text once that is over."""
 
-    WIDTH = 2
+    WIDTH = 3
 
     def __init__(self, comm: Communicator, report: Callable[[str, str], None]) -> None:
         self._comm = comm
@@ -32,16 +35,19 @@ class Likeness:
         self._compared: tuple[float, float] | None = None  # the votes that last made the ranks compare
         self._patience = 1
         self._waited = 0
+        self._were_alike = True
+        self.is_suspect = False  # True from `count_assigned` until `compare`.
 
     @staticmethod
-    def cast(objects: Collection[Parameters]) -> tuple[float, float]:
-        """A rank with no parameters abstains."""
+    def cast(objects: Collection[Parameters]) -> tuple[float, ...]:
+        """A rank with no parameters abstains, and says so in the last word."""
         digest = sum([it.digest() for it in objects]) % _DIGESTS
-        return (digest, -digest) if objects else (math.inf, math.inf)
+        return (digest, -digest, 0.0) if objects else (math.inf, math.inf, -1.0)
 
     def count(self, votes: Sequence[float]) -> bool:
         """True if all ranks must now call `compare`."""
         least, greatest = votes[0], -votes[1]
+        self._were_alike = least >= greatest and not votes[2]
         if least >= greatest:
             differed, self._compared = bool(self._compared), None
             return differed
@@ -53,12 +59,20 @@ class Likeness:
         self._waited = 0
         return True
 
+    def count_assigned(self, votes: Sequence[float]) -> bool:
+        """For a ballot without the accounts. True if all ranks must call `compare` before they show the step."""
+        if not self._were_alike or votes[0] == -votes[1]:
+            return False
+        self._compared, self._were_alike, self.is_suspect = (votes[0], -votes[1]), False, True
+        return True
+
     def compare(self, objects: Collection[Parameters]) -> None:
         """Collective. The first rank that has an object shows its values, and any rank that differs reports it.
 
         Once all digests are alike again, the ranks need not meet.
         """
         comm, left, problem = self._comm, {it.key: it for it in objects}, ""
+        self.is_suspect = False
         for it in objects:
             it.withhold(())
         while self._compared:

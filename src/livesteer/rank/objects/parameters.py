@@ -79,6 +79,9 @@ class Parameters(Steerable):
                 raise UsageError(f"{self.spec.name}[{name!r}] cannot hold {brief(value)}: {error}") from error
             if name in self._array_names and self._declared[name].default is None:
                 self._note_type(name, value)
+        is_own = not (bindings.handling or bindings.is_updating)
+        if is_own and (name in self._array_names or value != self.values[name]):
+            bindings.voter.assigned = True
         self._store(name, value)
 
     def refuse_sets(self) -> None:
