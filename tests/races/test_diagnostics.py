@@ -200,3 +200,18 @@ def test_the_solver_proposes_before_a_change_that_has_a_reaction_and_never_betwe
             user.call(lambda run, name=name: run["tide"].follow(name, [0, 100], [1, 2]))
     world.run(1)
     assert all([len(it.reacted) > 2 and not it.lapses for it in world.job.ranks])
+
+
+@pytest.mark.parametrize("drift", [0.0, 1e-9])
+def test_the_status_names_a_proposal_that_differs_when_it_is_made_again(basin, drift):
+    class Drifting(Basin):
+        def _propose(self):
+            return super()._propose() + drift * self.asked[self.step]
+
+    world, user = basin(toy=Drifting, step_s=0.3, unevenness=0.0)
+    world.run(3)
+    user.call(lambda run: _done(run["knobs"].set(gain=2.0)))  # It runs ahead, changes the proposal, and is taken back.
+    world.run(2)
+    assert max(world.job.ranks[0].asked.values()) == 3
+    problems = user.call(lambda run: run.status()).problems
+    assert any("proposed two values from one state" in it for it in problems) == bool(drift)

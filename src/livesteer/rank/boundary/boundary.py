@@ -69,6 +69,10 @@ _AHEAD_FROM_S, _AHEAD_MAX, _AHEAD_SHARE = 0.05, 64, 0.005
 _RESTS_S_MAX = 1.2 * GAP_S_MAX  # Rests that have taken so long end, since steps have grown longer.
 _TIMED_STEPS = 8  # The solver's proposal is timed once in so many steps that have no commands.
 _LOOKING_TIMED_STEPS = 7  # The same for its work when nothing is looking. No solver's regrids keep time with this.
+_UNSTEADY = (
+    "end_step's function has proposed two values from one state, so results depend on how often it is called, and a "
+    "replay may differ. Have it depend only on the present state"
+)
 
 
 class Boundary:
@@ -210,7 +214,7 @@ class Boundary:
         self.looking.is_reopened = False
         proposal.least = riders[: proposal.width] if is_final else None
         if votes or forcing:
-            self._count_first(proposal, riders[proposal.width : -1], bool(forcing))
+            self._count_first(proposal, words, riders[proposal.width : -1], bool(forcing))
         if self._voter.ballot.frontier > situation.due.last:
             self._choose_failed(riders[proposal.width :][: waiting + self._ahead])
         gap_s = self._rhythm.step_s * self._rhythm.cadence
@@ -608,8 +612,8 @@ class Boundary:
         self._first_s += self._sensor.end(COMMANDS)
         return votes
 
-    def _count_first(self, proposal: Proposal, votes: list[float], is_forced: bool) -> None:
-        """After the reduction, keep the commands that all ranks have run."""
+    def _count_first(self, proposal: Proposal, words: list[float], votes: list[float], is_forced: bool) -> None:
+        """After the reduction, keep the commands that all ranks have run. This rank has proposed `words`."""
         tentative = self._commands.tentative
         due = self._situation.due
         self._sensor.begin()
@@ -619,8 +623,9 @@ class Boundary:
                 is_whole = False
         if not is_whole:
             proposal.least = None
-        elif proposal.least is not None and not is_unchanged:  # Its diagnostics must not keep a write that is gone.
-            proposal.ask()
+        # The solver's diagnostics must not keep a write that is gone, so it proposes again.
+        elif proposal.least is not None and not is_unchanged and proposal.ask() != words:
+            self._publisher.report("unsteady proposal", _UNSTEADY)
         due.last = max(due.last, self._ledger.applied + len(tentative.passed))
         self._commanding |= bool(tentative.passed)
         self._first_s += self._sensor.end(COMMANDS)
