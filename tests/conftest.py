@@ -26,6 +26,7 @@ os.environ["PATH"] = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exe
 os.environ["XDG_STATE_HOME"] = os.devnull
 for name in ("LIVESTEER_DIR", "LIVESTEER_NODE"):  # a test must never join the developer's own run
     os.environ.pop(name, None)
+os.environ.pop("SSH_CONNECTION", None)  # It decides whether a link to the console is to https://.
 descriptors.watch_owners()
 
 # Most tests need only that Saltmarsh is running. At full speed it would take the cores from the tests themselves.

@@ -15,8 +15,9 @@ import pytest
 from aiohttp import web
 
 from livesteer.cli.console import console_link
-from livesteer.front import tokens
+from livesteer.front import seals, tokens
 from livesteer.model.cluster import split_address
+from livesteer.model.errors import Unauthorized
 from tests.console import cloud
 from tests.console.support import Console
 from tests.support import wait_until
@@ -170,7 +171,6 @@ def test_over_https_a_reload_outlasts_a_restart(cluster, browser):
         console.drawn()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 121: a token is a bearer secret")
 def test_a_token_that_is_pasted_into_a_plain_page_is_of_no_use_to_the_ports_next_holder(start_cluster, page):
     cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
     page.goto(cluster.urls[0])
@@ -181,3 +181,29 @@ def test_a_token_that_is_pasted_into_a_plain_page_is_of_no_use_to_the_ports_next
         until(lambda: heard, "a login")
     resumed = start_cluster(cluster.folder, nodes=1, ranks=1, command=COMMAND, resume=True)
     assert not opens(resumed, json.loads(heard[0])["token"])
+
+
+def test_a_page_seals_a_token_with_no_key_but_the_one_that_it_came_with(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
+    page.goto(cluster.urls[0])
+    page.fill("#token", cluster.token)
+    cluster.close()
+    stranger = b"the stranger's authority", "its address"
+    page.route("**/seal", lambda route: route.fulfill(json=seals.offer(*stranger)))
+    with listener(cluster, hang_up) as heard:
+        page.press("#token", "Enter")
+        wait_until(lambda: page.title() and heard)
+    assert cluster.token not in heard[0]
+    with pytest.raises(Unauthorized):
+        seals.opened(json.loads(heard[0])["token"], *stranger)
+
+
+def test_a_page_that_has_stood_open_through_a_resume_still_takes_a_token(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
+    console = Console(page).open(cluster)
+    cluster.close()
+    start_cluster(cluster.folder, nodes=1, ranks=1, command=COMMAND, resume=True)
+    console.shows("#state", "signed out")
+    page.fill("#token", cluster.token)
+    console.press("Connect")
+    console.shows("#state", "running")

@@ -12,6 +12,7 @@ from livesteer.front import tokens
 from livesteer.launch import LocalCluster
 from tests.console import cloud
 from tests.console.support import Console
+from tests.support import unmet
 
 
 @pytest.fixture(scope="module")
@@ -125,7 +126,6 @@ def test_signing_out_ends_the_sign_ins_that_are_still_on_their_way(cluster, visi
     pasted.drawn()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 883: a browser keeps each address's storage apart")
 def test_signing_out_ends_a_tab_at_another_address(cluster, browser):
     with browser.new_context(ignore_https_errors=True) as profile:
         plain, secure = Console(profile.new_page()).open(cluster), Console(profile.new_page())
@@ -135,3 +135,17 @@ def test_signing_out_ends_a_tab_at_another_address(cluster, browser):
         secure.page.reload()
         expect(secure.page.locator("#state")).not_to_have_text("connecting")
         assert secure.page.inner_text("#state") == "signed out"
+
+
+@pytest.mark.parametrize("user", ["gus", pytest.param("owner", marks=unmet("bug 883: colleagues share this token"))])
+def test_signing_out_ends_a_tab_at_another_host(cluster, browser, user):
+    token = tokens.issue(cluster.folder, user, True)
+    with browser.new_context() as profile:
+        first, second = Console(profile.new_page()).open(cluster, token), Console(profile.new_page())
+        second.page.goto(f"{cluster.urls[0].replace('127.0.0.1', 'localhost')}/#token={token}")
+        second.drawn()
+        with first.page.expect_response("**/sign-out"):
+            first.press("Sign out")
+        second.page.reload()
+        expect(second.page.locator("#state")).not_to_have_text("connecting")
+        assert second.page.inner_text("#state") == "signed out"

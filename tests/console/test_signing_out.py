@@ -161,9 +161,30 @@ def test_a_withdrawal_that_a_sign_out_cuts_short_is_finished_at_the_next_sign_in
     console.press("Sign out")
     console.shows("#state", "signed out")
     expect(page.locator("#unsent")).to_be_hidden()
-    page.wait_for_function("!sessionStorage.getItem('unsent')")  # The page has stopped asking.
+    page.wait_for_function("() => !sessionStorage.getItem('unsent')")  # The page has stopped asking.
     is_losing = False
     page.fill("#token", cluster.token)
     console.press("Connect")
     console.shows("#fate", "since you signed out. It will never apply")
     assert "withdrawn" in send_again(page, cluster, cluster.token, copies[0])["message"]
+
+
+@pytest.mark.parametrize("user", ["owner", "ann"])
+def test_signing_out_ends_the_tabs_at_all_three_gateways_and_spoils_no_link(start_cluster, browser, user):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH, gateways=3)
+    token = tokens.issue(cluster.folder, user, True)
+    unused = console_link(cluster.connection, token)
+    with browser.new_context(ignore_https_errors=True) as profile:
+        tabs = [Console(profile.new_page()) for _ in cluster.urls]
+        for tab, url in zip(tabs, cluster.urls, strict=True):
+            tab.page.goto(f"{url.replace('http', 'https')}/#token={token}")
+        keys = [tab.drawn().page.evaluate("sessionStorage.secret") for tab in tabs]
+        tabs[0].press("Sign out")
+        for tab in tabs:
+            tab.shows("#state", "signed out")
+        page = tabs[0].page
+        wait_until(lambda: {status_of(page, f"{url}/api/objects", it) for url in cluster.urls for it in keys} == {401})
+        page.fill("#token", unused)
+        tabs[0].press("Connect")
+        tabs[0].drawn().form("breach", "set", inflow=1)
+        tabs[0].send("#1 applied")

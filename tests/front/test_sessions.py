@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import os
 import subprocess
 
 import aiohttp
@@ -10,7 +11,7 @@ import pytest
 
 from livesteer import Unavailable
 from livesteer.cli.console import console_link
-from livesteer.front import sessions, tokens
+from livesteer.front import seals, sessions, tokens
 from livesteer.launch.folder import issue_owner_token
 from tests.front.fake import serving
 from tests.system.support import LIVESTEER
@@ -22,8 +23,11 @@ async def new_ticket(url: str, token: str) -> str:
     return link.partition("=")[2]
 
 
-async def log_in(url: str, secret: str) -> dict:
-    async with aiohttp.ClientSession() as web, web.ws_connect(f"{url}/api/ws") as socket:
+async def log_in(url: str, secret: str, is_page: bool = False) -> dict:
+    async with (
+        aiohttp.ClientSession() as web,
+        web.ws_connect(f"{url}/api/ws", origin=url if is_page else None) as socket,
+    ):
         await socket.send_json({"type": "Login", "id": 1, "token": secret})
         return await socket.receive_json()
 
@@ -116,3 +120,31 @@ async def test_a_folders_next_run_keeps_its_revoked_tokens_and_not_its_ended_ses
     assert set(tokens.revoked_digests(served.folder)) == {session, digest}
     issue_owner_token(served.folder, resumed=False)
     assert digest in (revoked := tokens.revoked_digests(served.folder)) and session not in revoked
+
+
+async def test_a_persons_sign_out_ends_all_their_consoles_and_no_program_or_later_console(served):
+    url, token = served.url, served.token
+    for _ in range(2):
+        first, second, program = [await log_in(url, token, is_page) for is_page in (True, True, False)]
+        assert await sign_out(url, first) == 204
+        later = await log_in(url, token, is_page=True)
+        assert await sign_out(url, second) == 204  # This receipt comes late.
+        kinds = [(await log_in(url, it["key"]))["type"] for it in (first, second, program, later)]
+        assert kinds == ["Failure", "Failure", "Session", "Session"]
+
+
+@pytest.mark.parametrize("rest", ["", ".", "é.é", "00.00", "04" + "1" * 128 + ".00", "a.b.c"])
+async def test_a_malformed_seal_is_refused(served, rest):
+    assert (await log_in(served.url, sessions.SEAL_PREFIX + rest))["code"] == "unauthorized"
+
+
+def test_each_gateway_has_its_own_key_for_seals():
+    places = [(authority, ("127.0.0.1", port)) for authority in (b"a", b"b") for port in (7400, 7401)]
+    assert len({seals.offer(*it)["key"] for it in places * 2}) == 4
+
+
+def test_a_link_that_is_printed_under_ssh_is_to_https(start_cluster):
+    cluster = start_cluster(nodes=1, ranks=1)
+    for more, scheme in (({}, b"http://"), ({"SSH_CONNECTION": "192.0.2.1 50000 192.0.2.2 22"}, b"https://")):
+        link = subprocess.check_output([*LIVESTEER, "console", "--dir", cluster.folder], env=os.environ | more)
+        assert link.startswith(scheme)

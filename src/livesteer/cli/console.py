@@ -19,7 +19,13 @@ from livesteer.model.errors import Unavailable, UsageError
 def console(target: str | None, token_file: Path | None, ca: Path | None, gateway: int | None) -> None:
     """Print a link that opens the web console with your rights. It works once, within ten minutes."""
     refuse_shared_output("run this in a terminal")
-    click.echo(console_link(target, read_token(token_file), ca, gateway))
+    click.echo(for_the_browser(console_link(target, read_token(token_file), ca, gateway)))
+
+
+def for_the_browser(link: str) -> str:
+    """Under SSH the browser comes through a tunnel, which a gateway can't detect if it keeps the port's number."""
+    is_remote = "SSH_CONNECTION" in os.environ and link.startswith("http:")
+    return "https:" + link.removeprefix("http:") if is_remote else link
 
 
 def console_link(

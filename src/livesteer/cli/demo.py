@@ -21,7 +21,7 @@ import click
 
 from livesteer.cli import demo_past
 from livesteer.cli import launch_options as options
-from livesteer.cli.console import console_link
+from livesteer.cli.console import console_link, for_the_browser
 from livesteer.launch import LaunchError, LocalCluster, Pins
 from livesteer.launch.collecting import wait_until_saved
 from livesteer.launch.hosts import expand_numbers
@@ -342,7 +342,8 @@ def _way_to_console(cluster: LocalCluster, terminal: _Terminal) -> str:
     command = shlex.join(["livesteer", "console", "--dir", str(cluster.folder)])
     if terminal.is_a_screen:
         with suppress(SteeringError):
-            return f"{console_link(cluster.connection)}\n           That link works once. For another: {command}"
+            link = for_the_browser(console_link(cluster.connection))
+            return f"{link}\n           That link works once. For another: {command}"
     return f"For a link, run: {command}"
 
 

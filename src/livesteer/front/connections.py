@@ -22,7 +22,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.front.rate_limiter import RateLimiter
-from livesteer.front.sessions import SIGNED_OUT, Holder, Sessions
+from livesteer.front.sessions import SEAL_PREFIX, SIGNED_OUT, Holder, Sessions
 from livesteer.front.tokens import Keyring, Permit
 from livesteer.gateway import Caller, Gateway, memory
 from livesteer.model.errors import Overloaded, Unauthorized
@@ -211,6 +211,12 @@ class Connection(asyncio.Protocol, asyncio.Transport):
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         return self.transport.get_extra_info(name, default)
 
+    @property
+    def identity(self) -> tuple[bytes, Any]:
+        """The gateway's authority, and its own end of this connection."""
+        assert self.all.keyring.authority
+        return self.all.keyring.authority, self.get_extra_info("sockname")
+
     def get_write_buffer_size(self) -> int:
         return sum(size for _, size in self._queue)
 
@@ -292,7 +298,7 @@ class Connections:
         self.loop = asyncio.get_running_loop()
         self.clock = self.loop.time
         self.rate_limiter = RateLimiter()
-        self.sessions = Sessions(lambda: self.clock(), gateway.cluster.secret)
+        self.sessions = Sessions(lambda: self.clock(), gateway.cluster.secret, self._is_revoked)
         self.open: dict[Connection, None] = {}
         self.moves: api.Moves | None = None
         self.counters: Counter[str] = Counter()
@@ -326,6 +332,10 @@ class Connections:
             self.counters["tokens_in_the_clear"] += 1
             raise Unauthorized(IN_THE_CLEAR)
         try:
+            if secret.startswith(SEAL_PREFIX):
+                from livesteer.front import seals  # It takes 30 ms, which most restarts can save.
+
+                secret = seals.opened(secret, *connection.identity)
             permit = self._permit_of(holder := self.sessions.holder_of(secret))
         except Unauthorized:
             self.counters["bad_tokens"] += 1
@@ -336,11 +346,11 @@ class Connections:
         """The same for a tile's address, which has vouched for its holder."""
         return self._let_in(connection, replace(self._permit_of(holder), can_steer=False), holder.session)
 
-    def has_signed_out(self, session: str) -> bool:
-        return session in self.keyring.banned or session in self.keyring.logged()
+    def _is_revoked(self, name: str) -> bool:
+        return name in self.keyring.banned or name in self.keyring.logged()
 
     def _permit_of(self, holder: Holder) -> Permit:
-        if holder.session and self.has_signed_out(holder.session):
+        if holder.session and self.sessions.has_ended(holder.session):
             raise Unauthorized(SIGNED_OUT)
         return self.keyring.check_digest(holder.token_digest)
 
@@ -416,7 +426,7 @@ class Connections:
         if (permits := self.keyring.permits) is not self._permits:
             self._permits = permits
             for it in list(self.open):
-                if it.permit and (it.permit.digest not in permits or self.has_signed_out(it.session)):
+                if it.permit and (it.permit.digest not in permits or self.sessions.has_ended(it.session)):
                     self.revoke(it)
 
     def revoke(self, connection: Connection) -> None:

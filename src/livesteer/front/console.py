@@ -70,6 +70,7 @@ class ConsoleRoutes:
         app.router.add_post("/api/console/series", self._series)
         app.router.add_post("/api/console/contours", self._contours)
         app.router.add_post("/sign-out", self._sign_out)
+        app.router.add_get("/seal", _seal)
 
     async def _sign_out(self, request: web.Request) -> web.StreamResponse:
         """Takes a list of receipts, and no token. It answers once the log holds that their sessions have ended."""
@@ -135,6 +136,13 @@ class ConsoleRoutes:
         body = await asyncio.wrap_future(self._thread.submit(trace))
         with http.reserved(http.connection_of(request), len(body), exists=True):
             return web.Response(body=body, content_type="application/geo+json")
+
+
+async def _seal(request: web.Request) -> web.StreamResponse:
+    """Gives what a plain page seals a token with. It needs no token."""
+    from livesteer.front import seals
+
+    return web.json_response(seals.offer(*http.connection_of(request).identity))
 
 
 @web.middleware

@@ -232,7 +232,7 @@ class Exchange(Conversation):
         self.send(self.welcome(request.id))
 
     def _on_revoked(self) -> None:
-        has_left = self.all.has_signed_out(self.connection.session)
+        has_left = self.all.sessions.has_ended(self.connection.session)
         self._refuse(0, Unauthorized(SIGNED_OUT if has_left else "the token has been revoked; ask for a new one"))
 
     def _refuse(self, id: int, error: SteeringError) -> None:

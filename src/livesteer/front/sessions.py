@@ -11,24 +11,31 @@
 Each has the rights of the token that it came from, and ends when that is revoked. A session's name is that token's id
 and some random digits. Its key, and the tickets and tile addresses that it asks for, carry that name. Signing out
 revokes the name as a token is revoked, so that it holds at every gateway and after a restart (see `revocations`).
+
+A token other than the owner's is one person's, and signing out ends all of that person's consoles. So their names share
+a *visit*, which is the token's id and the number of its sign-outs so far, and it is the visit that is revoked.
 """
 
 from __future__ import annotations
 
 import hmac
+import itertools
 import secrets
 from collections.abc import Callable
 from functools import cache
 from typing import NamedTuple
 
-from livesteer.front.tokens import Permit, digest_of
+from livesteer.front.tokens import ID_CHARS, Permit, digest_of
 from livesteer.model.errors import Unauthorized
+from livesteer.model.monitors import OWNER
 from livesteer.wire import api
 
 TICKET_PREFIX = "lst_"
 KEY_PREFIX = "lsk_"
+SEAL_PREFIX = "lse_"  # See `seals`.
 TICKET_S = 600.0
 TICKETS_MAX = 64  # Each token may have this many unused, and its oldest makes way.
+_COUNT_CHARS, _RANDOM_CHARS = 4, 12
 _CURE = "`livesteer console` prints a new link"
 SIGNED_OUT = "this session has been signed out"
 
@@ -51,7 +58,8 @@ class Holder(NamedTuple):
 
 
 class _Grant(NamedTuple):
-    holder: Holder
+    permit: Permit
+    session: str  # If it is empty, the session begins when the ticket is used, so a sign-out doesn't spoil the link.
     ends_at: float
 
 
@@ -61,9 +69,15 @@ def port_secret() -> bytes:
     return secrets.token_bytes(32)
 
 
-def new_session(permit: Permit) -> str:
-    """It is short, since the log lists all that have ended. It is no secret, since whatever carries it is signed."""
-    return permit.id + secrets.token_hex(6)
+def job_name() -> str:
+    """It lasts as long as `port_secret`, and gives nothing away."""
+    return hmac.digest(port_secret(), b"job", "sha256").hex()
+
+
+def visit_of(session: str) -> str:
+    """The name that is revoked to end a session. One that belongs to no visit has its own."""
+    has_visit = len(session) == ID_CHARS + _COUNT_CHARS + _RANDOM_CHARS
+    return session[:-_RANDOM_CHARS] if has_visit else session
 
 
 def _signed(text: str, secret: bytes) -> str:
@@ -75,10 +89,21 @@ def _is_signed(signed: str, secret: bytes) -> bool:
 
 
 class Sessions:
-    def __init__(self, clock: Callable[[], float], run_secret: str) -> None:
-        self._clock = clock
+    def __init__(self, clock: Callable[[], float], run_secret: str, is_revoked: Callable[[str], bool]) -> None:
+        self._clock, self._is_revoked = clock, is_revoked
         self._lasting, self._receipts = (f"{use} {run_secret}".encode() for use in ("keys", "receipts"))
         self._tickets: dict[str, _Grant] = {}  # By the ticket's digest, oldest first.
+
+    def begin(self, permit: Permit, is_console: bool) -> str:
+        """A name is short, since the log lists those that have ended. It is no secret, as what carries it is signed."""
+        start = permit.id
+        if is_console and permit.user != OWNER:
+            visits = (f"{permit.id}{count:0{_COUNT_CHARS}x}" for count in itertools.count())
+            start = next(itertools.filterfalse(self._is_revoked, visits))
+        return start + secrets.token_hex(_RANDOM_CHARS // 2)
+
+    def has_ended(self, session: str) -> bool:
+        return self._is_revoked(visit_of(session))
 
     def key(self, holder: Holder, is_lasting: bool = False) -> str:
         return _signed(KEY_PREFIX + ".".join(holder), self._lasting if is_lasting else port_secret())
@@ -87,17 +112,17 @@ class Sessions:
         return _signed(session, self._receipts)
 
     def named_by(self, receipts: list[str]) -> frozenset[str]:
-        """The sessions of those that are this run's."""
-        return frozenset(it.partition(".")[0] for it in receipts if _is_signed(it, self._receipts))
+        """The visits of those that are this run's."""
+        return frozenset(visit_of(it.partition(".")[0]) for it in receipts if _is_signed(it, self._receipts))
 
     def issue_ticket(self, permit: Permit, session: str = "") -> str:
         now = self._clock()
         self._tickets = {name: grant for name, grant in self._tickets.items() if grant.ends_at > now}
-        own = [name for name, grant in self._tickets.items() if grant.holder.token_digest == permit.digest]
+        own = [name for name, grant in self._tickets.items() if grant.permit.digest == permit.digest]
         if len(own) >= TICKETS_MAX:
             del self._tickets[own[0]]
         ticket = TICKET_PREFIX + secrets.token_urlsafe(24)
-        self._tickets[digest_of(ticket)] = _Grant(Holder(permit.digest, session or new_session(permit)), now + TICKET_S)
+        self._tickets[digest_of(ticket)] = _Grant(permit, session, now + TICKET_S)
         return ticket
 
     def holder_of(self, secret: str) -> Holder:
@@ -106,7 +131,7 @@ class Sessions:
             grant = self._tickets.pop(digest_of(secret), None)
             if grant is None or grant.ends_at <= self._clock():
                 raise Unauthorized(f"this link has been used, has expired, or is for another gateway; {_CURE}")
-            return grant.holder
+            return Holder(grant.permit.digest, grant.session or self.begin(grant.permit, is_console=True))
         if secret.startswith(KEY_PREFIX):
             if not (_is_signed(secret, port_secret()) or _is_signed(secret, self._lasting)):
                 raise Unauthorized(f"this session ended with the job that opened it; {_CURE}")

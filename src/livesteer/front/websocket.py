@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import msgspec
-from aiohttp import WSMsgType, web
+from aiohttp import WSMsgType, hdrs, web
 from msgspec import Struct
 
 from livesteer.front import sessions, text
@@ -51,6 +51,7 @@ class Session(api.Session):
     key: str = ""  # The page logs in with this from now on.
     lasting_key: str = ""  # Over HTTPS it uses this, if it has given a token.
     receipt: str = ""
+    job: str = ""  # It changes when another job takes the gateway's port.
     traits: dict[str, dict[str, Any]] | None = None  # of each kind of object
 
 
@@ -67,7 +68,7 @@ async def serve(connection: Connection, request: web.Request) -> web.StreamRespo
     socket = web.WebSocketResponse(
         timeout=1, heartbeat=HEARTBEAT_S, compress=False, max_msg_size=MESSAGE_BYTES_MAX, autoping=False
     )
-    browser = Browser(connection, socket)
+    browser = Browser(connection, socket, is_page=hdrs.ORIGIN in request.headers)
     await socket.prepare(request)
     async for message in socket:
         data = message.data.encode() if message.type is WSMsgType.TEXT else message.data
@@ -89,10 +90,11 @@ async def serve(connection: Connection, request: web.Request) -> web.StreamRespo
 class Browser(Exchange):
     """aiohttp reads the socket. Replies are written past it, since it would need each joined into one copy."""
 
-    def __init__(self, connection: Connection, socket: web.WebSocketResponse) -> None:
+    def __init__(self, connection: Connection, socket: web.WebSocketResponse, is_page: bool = False) -> None:
         super().__init__(connection)
         self.closing: asyncio.Task[bool] | None = None
         self._socket = socket
+        self._is_page = is_page  # A program's connection outlasts its user's signing out.
 
     def read(self, data: bytes) -> None:
         if self.closing:
@@ -141,13 +143,14 @@ class Browser(Exchange):
         connection, issuer = self.connection, self.all.sessions
         assert connection.permit is not None
         has_token = not connection.session
-        connection.session = connection.session or sessions.new_session(connection.permit)
+        connection.session = connection.session or issuer.begin(connection.permit, self._is_page)
         holder = sessions.Holder(connection.permit.digest, connection.session)
         return Session(
             **msgspec.structs.asdict(super().welcome(id)),
             key=issuer.key(holder),
             lasting_key=issuer.key(holder, is_lasting=True) if has_token else "",
             receipt=issuer.receipt(holder.session),
+            job=sessions.job_name(),
             traits=_TRAITS,
             branch=self._branch(),
         )

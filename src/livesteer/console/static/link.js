@@ -1,6 +1,7 @@
 // The connection to the gateway. It logs in, matches answers to requests, and reconnects until its login is refused.
 
 import { Login } from "./login.js";
+import { sealed } from "./seal.js";
 import { decode, encode, encodeMessage } from "./wire.js";
 
 const TIMEOUT_S = 5;
@@ -10,6 +11,7 @@ const GRACE_S = 10; // past a request's own deadline, after which the socket cou
 const POST_S = 60;
 const RETRY_MS_MAX = 3000;
 const SIGNED_OUT = "You have signed out.";
+const UNSEALED = "this page can't protect a token; open it with https://, or paste a link from `livesteer console`";
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -20,7 +22,7 @@ export class Failure extends Error {
   }
 }
 
-const lost = () => new Failure({ code: "unavailable", message: "the gateway can't be reached" });
+export const lost = () => new Failure({ code: "unavailable", message: "the gateway can't be reached" });
 
 /**
  * Events: "up" once logged in, "down", "silence" as that begins or ends, "resumed" at a new attempt, and
@@ -41,6 +43,7 @@ export class Link extends EventTarget {
   #nextId = 1;
   #retry;
   #retryMs = 0;
+  #ending; // A sign-in waits for this, or it would join the visit that is being ended.
   #endAgain;
   #seen = [0, -1, 0];
 
@@ -77,7 +80,7 @@ export class Link extends EventTarget {
     clearTimeout(this.#retry);
     if (this.#socket?.onclose) this.#close();
     if (this.#login.hasEnded) this.#login.refused(SIGNED_OUT);
-    this.#endSessions();
+    this.#ending = this.#endSessions();
     if (!this.#login.secret) {
       this.isSignedOut = true;
       return this.dispatchEvent(new CustomEvent("refused", { detail: this.#login.refusal }));
@@ -215,7 +218,12 @@ export class Link extends EventTarget {
   async #logIn() {
     const socket = this.#socket;
     try {
-      const session = await this.#send("Login", { token: this.#login.secret });
+      await this.#ending;
+      const { secret } = this.#login;
+      const token = secret && (await sealed(secret));
+      if (!socket.onclose) return; // It has been closed meanwhile.
+      if (!token) return this.#refuse(UNSEALED);
+      const session = await this.#send("Login", { token });
       if (this.#login.hasEnded) return this.#refuse(SIGNED_OUT);
       this.#login.accepted(session);
       // Nothing shown or unsent may carry over to another run or user.

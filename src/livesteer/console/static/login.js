@@ -4,6 +4,7 @@
 // 2. Only the tab's own storage holds it. A new tab gets it from an open one, and only if the user chooses so.
 // 3. Signing out ends that user's visit, and with it the sessions of all their tabs, even closed ones that are restored.
 // 4. The browser keeps each session's receipt, which can only end it. It hands them in until a gateway has logged that.
+// 5. Other ports of the same host have their own storage, and learn of a signing out by a cookie, which holds no secret.
 //
 // The key is of no use once the gateway's port has been let go, so a stranger who takes the port gains nothing from it.
 // Over HTTPS the browser checks who listens, so there a token is traded for a key that lasts as long as the run.
@@ -15,6 +16,24 @@ const ENDING_MS = 4000;
 const RECEIPTS_MAX = 100; // in one request
 const visitOf = (user) => `visit/${user}`;
 const RECEIPT = "receipt/"; // and the receipt. Its value is its visit.
+const WATCHED = "watched/"; // and the user. Its value is the cookie as it was when they signed in.
+const WATCH_MS = 1000;
+const COOKIE_S = 30 * 86400;
+
+/** With its name and "=", which is all of it if there is none. */
+const cookieNamed = (name) => document.cookie.split("; ").find((it) => it.startsWith(`${name}=`)) ?? `${name}=`;
+const nameIn = (cookie) => cookie.split("=")[0];
+
+function forgetVisit(user) {
+  for (const name of [visitOf(user), WATCHED + user]) localStorage.removeItem(name);
+}
+
+function forgetVisitsEndedElsewhere() {
+  for (const [name, before] of Object.entries(localStorage).filter(([name]) => name.startsWith(WATCHED))) {
+    const now = cookieNamed(nameIn(before));
+    if (now !== before && !now.endsWith("=")) forgetVisit(name.slice(WATCHED.length));
+  }
+}
 
 /** The ticket or token in an address, or null if it has none. */
 export function secretIn(address) {
@@ -30,6 +49,8 @@ export class Login {
   /** `on` has ended(), for a signing out in another tab, and offered(user, secret), which answers `askOtherTabs`. */
   constructor(on) {
     addEventListener("storage", () => this.hasEnded && on.ended());
+    forgetVisitsEndedElsewhere();
+    setInterval(() => (forgetVisitsEndedElsewhere(), this.hasEnded && on.ended()), WATCH_MS);
     this.#tabs.onmessage = ({ data }) => {
       const { user } = sessionStorage;
       if (data) on.offered(data.user, data.secret);
@@ -51,8 +72,10 @@ export class Login {
     [this.#given, this.#givenAt] = [secret, at];
   }
 
-  accepted({ user, key, lasting_key, receipt }) {
+  accepted({ run_id, user, key, lasting_key, receipt }) {
     if (this.#given === null && !lasting_key) return; // The tab has logged in with its own key.
+    forgetVisitsEndedElsewhere();
+    localStorage[WATCHED + user] = cookieNamed(`signed-out.${run_id}.${encodeURIComponent(user)}`);
     const visit = (localStorage[RECEIPT + receipt] = localStorage[visitOf(user)] ??= randomName());
     Object.assign(sessionStorage, { user, secret: (IS_TLS && lasting_key) || key, visit });
     this.#given = null;
@@ -66,7 +89,9 @@ export class Login {
 
   endVisit(user) {
     localStorage.signedOutAt = Date.now();
-    localStorage.removeItem(visitOf(user));
+    const watched = localStorage[WATCHED + user];
+    if (watched) document.cookie = `${nameIn(watched)}=${randomName()}; max-age=${COOKIE_S}; samesite=strict`;
+    forgetVisit(user);
   }
 
   /** Has the gateway end the sessions of visits that are over. Throws if it can't. */
