@@ -79,21 +79,26 @@ export class Conflicts {
     byId("conflict").hidden = byId("override").hidden = true;
   }
 
+  /** Shows the entries that were in a command's way. */
+  list(entries, timeUnit) {
+    const rows = [...rowsOf((this.#entries = entries)).values()];
+    const list = make("ol", {}, ...rows.map((row) => rowElement(row, timeUnit, this.link.status)));
+    for (const waiting of list.querySelectorAll(".end.warn")) waiting.remove(); // This list doesn't follow outcomes.
+    byId("conflict").replaceChildren(list);
+    byId("conflict").hidden = false;
+  }
+
   /** If the form `isEdited` since, Override would send another command than the one that was refused. */
   show(error, place, guard, isEdited, timeUnit) {
-    const [entries, isForced] = [(this.#entries = error.entries), takesOverride(error)];
+    const [entries, isForced] = [error.entries, takesOverride(error)];
     if (!isForced && entries.length) {
       // Entries that the basis shows are in the way only if they have acted since its step.
       const [last, { status }] = [entries.at(-1).index, this.link];
       const { step, time } = last > guard.based_on ? { step: guard.based_on_step, time: guard.based_on_time } : status;
       this.#moved = { index: Math.max(last, guard.based_on), attempt: status.attempt, step, time, place };
     }
-    const rows = [...rowsOf(entries).values()];
-    const list = make("ol", {}, ...rows.map((row) => rowElement(row, timeUnit, this.link.status)));
-    for (const waiting of list.querySelectorAll(".end.warn")) waiting.remove(); // This list doesn't follow outcomes.
-    const advice = isForced ? [] : [make("p", {}, entries.length < ENTRIES_MAX ? ON_TOP : MAY_BE_MORE)];
-    byId("conflict").replaceChildren(list, ...advice);
-    byId("conflict").hidden = false;
+    this.list(entries, timeUnit);
+    if (!isForced) byId("conflict").append(make("p", {}, entries.length < ENTRIES_MAX ? ON_TOP : MAY_BE_MORE));
     byId("override").hidden = !isForced || isEdited;
     const isOfForcing = entries[0]?.command.name === "follow";
     const effect = isOfForcing ? `end the forcing of ${usersOf(error)}` : "let the later write stand";

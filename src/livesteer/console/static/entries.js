@@ -21,7 +21,7 @@ export const declare = (objects) => (declared = objects);
 export const aheadWords = () => `The ${repeater()} has yet to reach that step`;
 
 /** Whether a step in the log is one that only an earlier attempt has reached. */
-export const isAhead = (step, status) => step > status.step && Boolean(catchingUp(status));
+export const isAhead = (step, status) => step > status?.step && Boolean(catchingUp(status));
 
 /** Whether the session may cancel or forget what this user began. */
 export const mayEnd = (session, user) => [user, OWNER].includes(session.user);
@@ -53,6 +53,23 @@ export function fate(outcome, timeUnit) {
   const where = ranks.length ? ` (${rankList(ranks)})` : "";
   const left = changed?.length ? `. It left changes in ${changed.join(", ")}` : "";
   return { text, clock, tone, detail: `${error}${where}${left}` };
+}
+
+/** The row, among these, of the write that ended a forcing before its series did. */
+export function overriderOf(row, rows) {
+  const [{ index, command }, began] = [row.own, outcomeOf(row)];
+  if (command.key || command.name !== "follow" || began?.status !== "applied") return null;
+  const [{ key, args }] = command.parts;
+  const [parameter] = Object.keys(args);
+  const until = command.args.until ?? (command.args.times.data ?? command.args.times).at(-1);
+  const cancels = ({ key, name, args }) => !key && name === "cancel" && args.index === index;
+  const sets = (write) => write.key === key && write.stock && Object.hasOwn(write.args, parameter);
+  const inTurn = (a, b) => outcomeOf(a).step - outcomeOf(b).step || a.own.index - b.own.index;
+  const [first] = rows
+    .filter((it) => outcomeOf(it)?.status === "applied" && inTurn(it, row) > 0 && outcomeOf(it).time < until)
+    .filter(({ own }) => cancels(own.command) || writesOf(own.command).some(sets))
+    .sort(inTurn);
+  return first && !cancels(first.own.command) ? first : null;
 }
 
 const isFiring = ({ key, name, args }) => !key && name === "all" && "alarm" in args;

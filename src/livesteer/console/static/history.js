@@ -4,7 +4,18 @@
 
 import { MARK } from "./colours.js";
 import { byId, make, say } from "./dom.js";
-import { inWords, mayEnd, objectOf, outcomeOf, outlines, regionsIn, rowElement, rowsOf, writesOf } from "./entries.js";
+import {
+  inWords,
+  mayEnd,
+  objectOf,
+  outcomeOf,
+  outlines,
+  overriderOf,
+  regionsIn,
+  rowElement,
+  rowsOf,
+  writesOf,
+} from "./entries.js";
 import { clip, withUnit } from "./format.js";
 import { poll } from "./poll.js";
 import { asText, saveButtons } from "./save.js";
@@ -48,6 +59,7 @@ export class History {
 
   setObjects(objects) {
     this.#timeUnit = objects[0]?.time_unit;
+    this.search.setObjects(objects);
     this.#shown = "";
   }
 
@@ -70,6 +82,7 @@ export class History {
     const page = await this.#ask({ ...question, limit: PAGE_ROWS + 1 });
     if (JSON.stringify(question) !== JSON.stringify(this.#question)) return;
     const found = [...rowsOf(page.records).values()];
+    this.search.offerUsers(page.records.map(({ command }) => command.user));
     const listed = found.slice(-PAGE_ROWS);
     const isFront = !this.search.isOn && !this.#pages.length;
     // A pending schedule has one record: its command, with its action's outcome. On a page it has one for each.
@@ -89,6 +102,7 @@ export class History {
       isFront && isCut && `Only the first ${schedules.length} schedules are on top.`,
       leftOut > 0 && `Older commands are left out: ${leftOut} of ${page.head}.`,
       this.search.isOn && `${rows.length ? "Only the commands that" : "No commands"} match the search.`,
+      this.search.hint,
       this.#pages.length && `These are before #${this.#pages.at(-1)}.`,
     ];
     say(byId("history-problem"), words.filter(Boolean).join(" "), "warn");
@@ -101,6 +115,11 @@ export class History {
       const { index, command } = row.own;
       const item = rowElement(row, this.#timeUnit, this.link.status);
       item.onpointerenter = () => this.#point(row);
+      const overrider = !isActing(row) && !this.search.isOn && overriderOf(row, rows);
+      if (overrider) {
+        const words = `Overridden at step ${outcomeOf(overrider).step} by ${labelOf(overrider)}.`;
+        item.append(make("div", { className: "warn" }, words));
+      }
       if (!isActing(row)) return item;
       const cancel = { className: "link steering", onclick: () => this.onCancel(index), ariaLabel: `Cancel #${index}` };
       const ending = mayEnd(this.link.session, command.user)

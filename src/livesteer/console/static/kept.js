@@ -21,6 +21,7 @@ export class Kept {
   #objects = [];
   #orders = [];
   #alarms = []; // The log has them all, though a resumed run may have yet to come to some.
+  #firings = new Map(); // by the alarm's index, for when it has been forgotten and is no longer listed
   #outcomes = new Map(); // of fired alarms' actions, by attempt and index, once the run has come to them
   #short = new Set(); // the indices of the records that have been seen to leave out steps
   #shown = "";
@@ -50,6 +51,10 @@ export class Kept {
     const alarms = mayHaveAny ? (await this.link.ask("ListAlarms")).alarms : [];
     for (const alarm of alarms) if (alarm.index) alarm.outcome = await this.#outcomeOf(alarm.index);
     this.#alarms = alarms;
+    for (const order of orders) {
+      const alarm = this.#alarmOf(order);
+      if (alarm) this.#firings.set(order.index, alarm.fired && alarm);
+    }
     for (const index of this.link.status?.leaving_out ?? []) this.#short.add(index);
     this.plots.setFired(orders.filter((order) => this.#alarmOf(order)?.fired).map(({ index }) => index));
     say(byId("kept-problem"), "");
@@ -67,8 +72,9 @@ export class Kept {
     return outcome;
   }
 
-  #alarmOf({ kind, name, isForgotten }) {
-    return kind === "alarm" && !isForgotten ? this.#alarms.find((alarm) => alarm.name === name) : null;
+  #alarmOf({ kind, name, index, isForgotten }) {
+    if (isForgotten) return this.#firings.get(index) || null;
+    return kind === "alarm" ? this.#alarms.find((alarm) => alarm.name === name) : null;
   }
 
   #show() {

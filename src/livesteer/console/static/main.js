@@ -100,5 +100,5 @@ link.addEventListener("up", () => [status, catalogue, map.poller].forEach((polle
 link.addEventListener("down", () => showState("reconnecting"));
 
 offerSignIn(link, () => steer.sender.leave());
-steer.sender.resume();
+steer.resume();
 keepAddress(() => declared.length && map.spec && { ...map.view, plots: plots.sources, run: link.session.run_id });

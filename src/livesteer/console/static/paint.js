@@ -103,6 +103,7 @@ function label(pen, text, x, y, halo = INK) {
 
 /** Shapes are {points, closed, colour, text, radius, width}, flat. One point is drawn as a ring. */
 export function paintShapes(pen, camera, shapes) {
+  const taken = [];
   for (const { points, closed, text, radius = 8, width = 2, colour = "#ff3b30" } of shapes) {
     const path = new Path2D();
     const pixels = points.map((point) => camera.toScreen(point));
@@ -114,16 +115,20 @@ export function paintShapes(pen, camera, shapes) {
       [colour, width],
     ])
       Object.assign(pen, { strokeStyle, lineWidth }).stroke(path);
-    if (text) labelBeside(pen, camera, text, pixels[0]);
+    if (text) labelBeside(pen, camera, text, pixels[0], taken);
   }
 }
 
-/** On whichever side of a ring has more of the map. */
-function labelBeside(pen, camera, text, [x, y]) {
+/** On whichever side of a ring has more of the map, and clear of the labels that have `taken` their places. */
+function labelBeside(pen, camera, text, [x, y], taken) {
   const [left, top, width, height] = camera.rectangle(camera.visible);
   if (x < left || x > left + width || y < top || y > top + height) return;
   const start = x < left + width / 2 ? x + 13 : x - 13 - pen.measureText(text).width;
-  const base = Math.max(top + 12, Math.min(top + height - 4, y + 4));
+  const end = start + pen.measureText(text).width;
+  let base = Math.max(top + 12, Math.min(top + height - 4, y + 4));
+  const isCovered = (it) => it.start < end && start < it.end && Math.abs(it.base - base) < 16;
+  while (taken.some(isCovered)) base += y < top + height / 2 ? 16 : -16;
+  taken.push({ start, end, base });
   Object.assign(pen, { fillStyle: INK }).fillRect(start - 3, base - 12, pen.measureText(text).width + 6, 16);
   label(pen, text, start, base);
 }

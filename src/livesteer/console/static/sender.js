@@ -9,7 +9,7 @@
 import { conflictWords } from "./conflict.js";
 import { fate } from "./entries.js";
 import { brief } from "./format.js";
-import { Failure, sleep } from "./link.js";
+import { Failure, lost, sleep } from "./link.js";
 import * as outbox from "./outbox.js";
 import { encode, encodeMessage, parse } from "./wire.js";
 
@@ -36,7 +36,7 @@ const contentOf = ({ object, command, args }) => encode([object, command, args])
  */
 export class Sender {
   #isDelayed = false;
-  #unsent = null; // {run_id, user, request, timeUnit, inDoubt, position}
+  #unsent = null; // {run_id, user, request, timeUnit, inDoubt, position, job}
   #awaited = new Map(); // from the index of each logged command whose outcome is to come, to what it says
   #interrupt = () => {}; // ends the wait for the gateway
   #tabs = new BroadcastChannel("senders");
@@ -81,15 +81,15 @@ export class Sender {
     const newest = Math.max(this.link.status?.logged ?? 0, ...this.#awaited.keys());
     if (this.#awaited.get(newest) === contentOf(request))
       throw new Error(`Not sent again: the same command was still waiting, as #${newest}`);
-    const { run_id, user, position } = this.link.session;
-    const unsent = { run_id, user, request, timeUnit, inDoubt: false, position };
+    const { run_id, user, position, job } = this.link.session;
+    const unsent = { run_id, user, request, timeUnit, inDoubt: false, position, job };
     return this.#deliver(unsent, begun, async () => outbox.add({ run_id, user, request, file: await readFile?.() }));
   }
 
-  /** Carries on with a command that the page was sending when it was last loaded. */
-  resume() {
+  /** Carries on with a command that the page was sending when it was last loaded. Resolves as `send` does. */
+  async resume() {
     const stored = sessionStorage.getItem(STORED);
-    if (stored) this.#deliver({ ...parse(stored), inDoubt: true }, this.on.begun);
+    return stored && this.#deliver({ ...parse(stored), inDoubt: true }, this.on.begun);
   }
 
   /** Asks the log to refuse the command, unless it already has it. */
@@ -181,6 +181,7 @@ export class Sender {
           throw new Error(`${name} is no longer being sent, as the run or the user has changed.${doubt}`);
         }
         if (!mayHaveLeft) {
+          await unlessInterrupted(this.#waitForRanks(unsent));
           await unlessInterrupted(ahead ? this.#waitFor(ahead) : this.#christen(record));
           continue;
         }
@@ -202,6 +203,15 @@ export class Sender {
         await unlessInterrupted(sleep(error.retryMs));
       }
     }
+  }
+
+  /** A resumed job's gateway may be up before its ranks, and would refuse the command as one for a run that has ended. */
+  async #waitForRanks({ job }) {
+    if (!this.link.up) throw lost();
+    if (this.link.session.job === job) return;
+    const { state } = await this.link.ask("Inspect", { connected: false });
+    if (["waiting", "ended"].includes(state))
+      throw new Failure({ code: "unavailable", message: "the run has yet to be resumed" });
   }
 
   /** A command leaves only with a position in the log, and one that has been withdrawn is never given one. */

@@ -83,6 +83,12 @@ export class Steer {
     byId("steer").parentElement.animate({ background: ["#dcebfb", "white"] }, 900);
   }
 
+  /** Carries on with the command that the page was sending when it was last loaded. */
+  async resume() {
+    const error = await this.sender.resume();
+    if (error?.code === "conflict") this.conflicts.list(error.entries, this.#objects[0]?.time_unit);
+  }
+
   /** Starts the form's drawing of a point or a line. Resolves to whether the user finished it. */
   draw(kind) {
     return byId("arguments").querySelector(`[data-draws=${kind}]`)?.onclick();
