@@ -17,7 +17,7 @@ from livesteer.budget import clock
 from livesteer.budget.sensor import QUICK_S_MAX
 from livesteer.model.errors import UsageError
 from livesteer.rank.bindings.storage import is_writable
-from livesteer.rank.commands.undo import Block, Copies, Originals, copy_cells, differs, restore_cells, whole_rows
+from livesteer.rank.commands.undo import Block, Copies, Originals, copy_cells, differs, whole_rows
 from livesteer.rank.objects.objects import Fielded
 
 
@@ -30,7 +30,7 @@ class SideEffects:
         """Around a call of the proposal."""
         watched = [
             (owner, name, rows, copy_cells(values, blocks))
-            for owner, written, rows, own_blocks in originals.places()
+            for owner, written, rows, own_blocks in places_of(originals)
             for name, values, blocks in self._beside(owner, written, rows, own_blocks)
         ]
         try:
@@ -62,6 +62,17 @@ class SideEffects:
         values = owner.arrays([name])[name]
         self._slow_asks[owner.key, name] = slow_asks + 1 if clock.held_s() - began_s > QUICK_S_MAX else 0
         return values if isinstance(values, np.ndarray | list) else None
+
+
+def places_of(originals: Originals) -> list[tuple[Fielded, str, np.ndarray, list[Block]]]:
+    """The object, field, rows and blocks of each write."""
+    return [(it.field.owner, it.field.name, it.rows, [block for block, _ in it.before]) for it in originals.writes]
+
+
+def restore_cells(storage: Any, copies: Copies) -> None:
+    for block, cells in copies:
+        (now := block.read(storage))[...] = cells
+        block.write(storage, now)
 
 
 def _put_back(owner: Fielded, name: str, rows: np.ndarray, copies: Copies) -> None:

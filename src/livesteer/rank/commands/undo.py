@@ -79,7 +79,7 @@ class Originals:
     """What one command, or several in turn, have overwritten on this rank."""
 
     def __init__(self) -> None:
-        self._writes: list[_Write] = []
+        self.writes: list[_Write] = []
         self._tables: dict[_Field, _Table] = {}
         self.side_effects: list[Callable[[], None]] = []  # They take back what the proposal has made of the writes.
         self._kept: dict[_Field, int] = {}  # So many bytes are kept of each.
@@ -97,7 +97,7 @@ class Originals:
 
     @property
     def nbytes(self) -> int:
-        return sum([cells.nbytes for write in self._writes for _, cells in write.before])
+        return sum([cells.nbytes for write in self.writes for _, cells in write.before])
 
     def keep_rows(self, owner: Fielded, field: str, values: Any, rows: Any) -> None:
         if _Field(owner, field, id(owner.table)) not in self._whole:
@@ -115,10 +115,6 @@ class Originals:
             parts = whole_rows(values, rows) if blocks is None else blocks
             self._add(_Write(field, rows, copy_cells(values, parts)), values)
 
-    def places(self) -> list[tuple[Fielded, str, np.ndarray, list[Block]]]:
-        """The object, field, rows and blocks of each write."""
-        return [(it.field.owner, it.field.name, it.rows, [block for block, _ in it.before]) for it in self._writes]
-
     def keep_value(self, owner: Parameters, name: str, copied: bool = False) -> None:
         saved = owner.saved()
         self._values[owner] = {it: saved[it] for it in (name, TYPED) if it in saved} | self._values.get(owner, {})
@@ -129,7 +125,7 @@ class Originals:
         for owner, values in later._values.items():
             self._values[owner] = values | self._values.get(owner, {})
         self._tables |= later._tables
-        for write in [it for it in later._writes if it.field not in self._whole]:
+        for write in [it for it in later.writes if it.field not in self._whole]:
             self._add(write, write.field.owner.array(write.field.name) if self._stands(write.field) else None)
 
     def fingerprint(self) -> list[Hashable]:
@@ -158,7 +154,7 @@ class Originals:
     def put_back_cells(self) -> bool:
         for put_back in self.side_effects:
             put_back()
-        for field, _, before in reversed(self._writes):
+        for field, _, before in reversed(self.writes):
             owner, storage = field.owner, field.owner.array(field.name)
             for part, cells in before:
                 if differs(now := part.read(storage), cells):
@@ -181,7 +177,7 @@ class Originals:
     def _add(self, write: _Write, values: Any) -> None:
         """However often a field is written, what is kept stays within a few times its size."""
         field = write.field
-        self._writes.append(write)
+        self.writes.append(write)
         is_first = (
             field not in self._kept
         )  # It is never too much, and the size of a list takes a pass over its patches.
@@ -190,8 +186,8 @@ class Originals:
             self.keep_rows(field.owner, field.name, values, None)
 
     def _rows_by_field(self) -> Iterator[tuple[_Field, np.ndarray]]:
-        for field in dict.fromkeys([it.field for it in self._writes]):
-            yield field, np.unique(np.concatenate([it.rows for it in self._writes if it.field == field]))
+        for field in dict.fromkeys([it.field for it in self.writes]):
+            yield field, np.unique(np.concatenate([it.rows for it in self.writes if it.field == field]))
 
     def _stands(self, field: _Field) -> bool:
         """Whether its rows still mean what they did. A deleted object's memory may have been freed."""
@@ -208,12 +204,6 @@ class Originals:
 
 def copy_cells(storage: Any, blocks: Sequence[Block]) -> Copies:
     return [(it, it.read(storage) if it.is_copied(storage) else it.read(storage).copy()) for it in blocks]
-
-
-def restore_cells(storage: Any, copies: Copies) -> None:
-    for block, cells in copies:
-        (now := block.read(storage))[...] = cells
-        block.write(storage, now)
 
 
 def differs(now: np.ndarray, before: np.ndarray) -> bool:

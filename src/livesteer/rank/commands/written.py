@@ -13,7 +13,8 @@ from functools import partial
 
 from livesteer.commands.handlers import Staged
 from livesteer.rank.bindings.binding import Bindings
-from livesteer.rank.commands.undo import Copies, Originals, copy_cells, differs, restore_cells
+from livesteer.rank.commands.side_effects import places_of, restore_cells
+from livesteer.rank.commands.undo import Copies, Originals, copy_cells, differs
 from livesteer.rank.objects.objects import Fielded
 
 
@@ -23,7 +24,7 @@ def write_beside_hook(bindings: Bindings, owner: Fielded, field: str, staged: St
         owner.write(staged.commit)
     else:
         (originals := Originals()).keep_cells(owner, field, owner.array(field), staged.rows, staged.blocks())
-        ((_, _, rows, blocks),) = originals.places()
+        ((_, _, rows, blocks),) = places_of(originals)
         before = copy_cells(owner.array(field), blocks)
         owner.write(staged.commit)
         if not _has_changed(owner, field, before):
@@ -45,7 +46,7 @@ def _holding(owner: Fielded, field: str) -> Iterator[None]:
         kept.keep_rows(owner, field, values, None)
     yield
     if kept.stand():
-        for _, _, rows, _ in kept.places():
+        for _, _, rows, _ in places_of(kept):
             owner.edit(field, rows, announced=True)
         kept.put_back_cells()
 
