@@ -133,6 +133,8 @@ def _order(
     _, key, _, view = run_state.find_view(asked.object, asked.view, None)
     ranks = run_state.everyone.bit_count()
     given = {name: it for name, it in asked.args.items() if not (name == "packed" and view.in_ranks)}
+    if asked.view == "values" and view.in_ranks and given.get("ids") is not None:
+        given.setdefault("allow_unknown", True)  # A point that has gone is masked, and the others are still kept.
     args = {"name": asked.name, "object": spec.name, "view": asked.view, "args": given} | more
     if defined := unattended.definitions_in(spec, given):
         args["defined"] = defined
