@@ -20,7 +20,7 @@ It moves only for the place that was refused. At first it moved for the whole fo
 The note counts as an input too, since a form that is still filled in from the last command needs no other.
 A conflict with a forcing leaves the basis alone, since the log names only the forcing then, and an earlier write may be hidden behind it. If the forcing began after the basis, that costs two more presses.
 
-The console's commands overlook their own user's writes. Otherwise the second of two tabs that waited through an outage would be refused, as would a second command on a held map. The price is that people who share a token aren't protected from each other.
+The console's commands overlook their own user's writes. Otherwise the second of two tabs that waited through an outage would be refused, as would a second command on a held map. Since [bug 976](bugs/bug-976-tabs-at-two-gateways-reorder.md) they don't overlook those of that user's consoles at other addresses or in other browsers.
 
 ## The history
 

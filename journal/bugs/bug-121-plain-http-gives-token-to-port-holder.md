@@ -2,8 +2,13 @@
 
 State: partly fixed
 
+The console's own page no longer gives a token to the port's next holder. [It seals the token](../plain-pages.md), and the test that was expected to fail now passes.
+A token that curl sends to `http://`, or that is pasted into a page which the stranger has served, is still lost. The last test of `tests/console/test_port_holders.py` shows the first, and is expected to fail.
+
+## Before release 0.4.0
+
 [Links and browsers now hold only secrets that die with the port's holder](../console-sessions.md). A token that its user sends to `http://` still goes to whoever holds the port, and [no page can prevent that](../console-identity.md#plain-http).
-A test in `tests/console/test_port_holders.py` shows it, and is expected to fail. The rest of this page is from before that.
+The rest of this page is from before that.
 
 Found by a model, reading the project's own records. While a gateway was down, another user could take its port, and an open console
 would reconnect and log in there by itself.

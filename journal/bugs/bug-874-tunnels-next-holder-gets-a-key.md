@@ -2,6 +2,11 @@
 
 State: partly fixed
 
+`livesteer console`, `run` and `demo` now print an `https://` link under SSH, where the browser must come through a tunnel. `tests/front/test_sessions.py` tests that for the first.
+A user who types `http://` through a tunnel that keeps the port is still exposed. [Serving no plain pages](../plain-pages.md) would end that, and was not chosen.
+
+## Before release 0.4.0
+
 **Found by.** A model, reading the records of release cdf9a99a.
 
 **How it showed.** The manual's tunnel was opened as `http://127.0.0.1:7400`. When it closed, the page sent its key to whoever listened there next.

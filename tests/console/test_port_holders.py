@@ -20,7 +20,7 @@ from livesteer.model.cluster import split_address
 from livesteer.model.errors import Unauthorized
 from tests.console import cloud
 from tests.console.support import Console
-from tests.support import wait_until
+from tests.support import unmet, wait_until
 from tests.support.deployment import until
 
 COMMAND = [sys.executable, cloud.__file__, "--no-mesh"]
@@ -207,3 +207,18 @@ def test_a_page_that_has_stood_open_through_a_resume_still_takes_a_token(start_c
     page.fill("#token", cluster.token)
     console.press("Connect")
     console.shows("#state", "running")
+
+
+@unmet("bug 121: the token is in a program's first bytes")
+def test_a_token_that_a_program_sends_to_the_ports_next_holder_is_of_no_use(start_cluster):
+    cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
+    cluster.close()
+    address = cluster.cluster.gateways[0].public
+    with (
+        socket.create_server(split_address(address), reuse_port=True) as holder,
+        closing(http.client.HTTPConnection(address, timeout=60)) as program,
+    ):
+        program.request("GET", "/api/session", headers={"Authorization": f"Bearer {cluster.token}"})
+        with holder.accept()[0] as stream:
+            learnt = stream.recv(4096).decode().split()[-1]
+    assert not opens(start_cluster(cluster.folder, nodes=1, ranks=1, command=COMMAND, resume=True), learnt)

@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 from livesteer.front import tokens
 from tests.console import cloud
 from tests.console.support import SALTMARSH, Console, send_again
-from tests.support import wait_until
+from tests.support import unmet, wait_until
 from tests.support.console.tabs import Line
 
 
@@ -307,3 +307,20 @@ def test_a_users_own_program_is_not_in_the_way_of_their_console(cluster, page):
     with cluster.connect() as run:
         run["breach"].set(inflow=4).wait()
     console.send("#2 applied")
+
+
+@unmet("bug 976: nothing says which of two outboxes' commands was sent first")
+def test_commands_for_different_places_keep_their_order_across_addresses(cluster, browser):
+    with browser.new_context(ignore_https_errors=True) as profile:
+        plain, secure = Console(profile.new_page()), Console(profile.new_page())
+        line = Line(plain.page)
+        plain.open(cluster)
+        secure.page.goto(f"{cluster.urls[0].replace('http', 'https')}/#token={cluster.token}")
+        line.is_cut = True
+        send(plain, 900, "Still trying")
+        secure.drawn().form("breach", "set", wind=1)
+        secure.send(re.compile("applied|Still trying"))
+        line.is_cut = False
+        plain.shows("#fate", "applied")
+    with cluster.connect() as run:
+        assert "wind" in run.history()[-1].command.args
