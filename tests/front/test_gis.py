@@ -15,7 +15,7 @@ import livesteer.aio
 from livesteer import BadRequest
 from livesteer.front import tokens
 from saltmarsh.steered import CRS
-from tests.support import unmet, wait_until
+from tests.support import wait_until
 from tests.views.fronts import LANES, fetch, in_a_shell, over_http, saltmarsh
 
 HALF_WORLD = 20037508.342789244
@@ -152,9 +152,26 @@ def test_an_address_gives_one_layer_until_it_expires_or_its_token_is_revoked(mar
     wait_until(lambda: status_of(url) == 403)
 
 
-@unmet("bug 876: the address is the only proof that a GIS can give")
-def test_an_address_is_of_no_use_to_a_client_with_no_token(run):
-    assert status_of(run["water"].tiles("depth", (0, 1)).format(z=0, x=0, y=0)) in (401, 403)
+def test_an_address_opens_nothing_but_its_own_tiles(marsh, run):
+    url = run["water"].tiles("depth", (0, 1)).format(z=0, x=0, y=0)
+    key, objects = url.split("/")[4], f"{marsh.urls[0]}/api/objects/water"
+    assert status_of(url) == 200
+    for path in ("views/max?field=depth", "gather?field=depth", "tiles?field=u&limits=0,1"):
+        assert status_of(f"{objects}/{path}", Authorization=f"Bearer {key}") == 401
+    for at in (0, len(key) // 2):
+        forged = key[:at] + ("B" if key[at] == "A" else "A") + key[at + 1 :]
+        assert status_of(url.replace(key, forged)) == 403
+
+
+def test_contours_of_a_track_go_by_what_their_sender_has_seen(marsh, run):
+    run["water"].track("wet", "depth", shape=(20, 25)).wait()
+    now = run["water"].max("depth")
+    found = over_http(
+        marsh,
+        f"/objects/water/contours?timeout=60&seen={now.attempt},{now.step + 30},0",
+        {"field": "wet", "levels": [0]},
+    )
+    assert found["features"][0]["properties"]["step"] >= now.step + 30
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 import pytest
 
 from livesteer.wire import api
-from tests.support import new_key, unmet
+from tests.support import new_key
 from tests.support.front import websocket as ws
 from tests.support.front.http import ADD, ECHO, ONE, ask
 
@@ -20,14 +20,20 @@ async def test_a_connection_is_never_shown_anything_older_than_it_has_seen(serve
         assert served.gateway.requests[-1].seen == api.Seen(1, 88, 1)
 
 
-FORGOTTEN = unmet("bug 955: a new connection may be a colleague's, who has seen nothing")
-
-
-@pytest.mark.parametrize("connection", ["keep-alive", pytest.param("close", marks=FORGOTTEN)])
+@pytest.mark.parametrize("connection", ["keep-alive", "close"])
 async def test_nor_is_the_same_senders_next_connection(served, web, connection):
     served.world.step = 88
     for _ in range(2):
         await ask(web, "GET", ECHO, headers={"Connection": connection})
+    assert served.gateway.requests[-1].seen.step == 88
+
+
+async def test_nor_is_a_new_websocket(served, web):
+    served.world.step = 88
+    await ask(web, "GET", ECHO)
+    async with web.ws_connect("/api/ws") as socket:
+        await ws.ask(socket, "Login", token=served.token)
+        await ws.ask(socket, "Query", object="water", view="echo")
     assert served.gateway.requests[-1].seen.step == 88
 
 

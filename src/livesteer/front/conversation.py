@@ -59,6 +59,7 @@ class Conversation:
         self.all = connection.all
         self._unanswered = 0
         self._seen = api.Seen()
+        self._seen_by_user = api.Seen()  # on any connection. It may have been a colleague's, so no command goes by it.
 
     def ask(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
         """As `pass_on`, for a client that may not say what it has seen. No reply or command comes before that."""
@@ -70,15 +71,23 @@ class Conversation:
         self.pass_on(request, size, partial(self._note, respond))
 
     def added_to(self, seen: api.Seen) -> api.Seen:
-        """What a client says that it has seen, and what this connection has."""
-        return seen.then(self._seen.attempt, self._seen.step, self._seen.index, self._seen.awaited)
+        """What a client says that it has seen, and what this connection and its user have."""
+        own, others = self._seen, self._seen_by_user
+        return seen.then(own.attempt, own.step, own.index, own.awaited).then(others.attempt, others.step, 0)
+
+    async def catch_up(self) -> None:
+        """From now on, show nothing older than any gateway has shown this user on another connection."""
+        self._seen_by_user = await self.all.gateway.shown.newest(self.connection.caller.user)
 
     def note_step(self, attempt: int, step: int) -> None:
         """Of an answer that did not pass through here."""
         self._seen = self._seen.then(attempt, step, 0)
+        self.all.gateway.shown.note(self.connection.caller.user, attempt, step)
 
     def _note(self, respond: Callable[[Any], None], response: Any) -> None:
         self._seen = self._seen.after(response)
+        if isinstance(reply := response.replies[0] if isinstance(response, api.Replies) else response, api.Reply):
+            self.note_step(reply.attempt, reply.step)
         respond(self.naming_run(response))
 
     def naming_run(self, response: Any) -> Any:

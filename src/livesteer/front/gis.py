@@ -103,7 +103,7 @@ class GisRoutes:
         spec = specs.get(name := request.match_info["object"]) or await self._spec(request, name, options)
 
         def fetch(query: api.Query, timeout_s: float) -> Any:
-            return _ask(request, replace(query, timeout_s=timeout_s, seen=options.newest_seen), options)
+            return _ask(request, replace(query, timeout_s=timeout_s), options)
 
         async with self._turn(connection.caller.user, options.timeout):
             kept = await tracks.kept(
@@ -225,7 +225,7 @@ class GisRoutes:
         """All from one step, and whole."""
         packed = {"packed": True} if "window" in spec.views and "packed" in spec.views["window"].params else {}
         questions = [api.Question(spec.name, "window", it | packed, query_key(spec)) for it in asked]
-        query = api.QueryAll(0, questions, options.timeout, options.newest_seen, last_kept=options.last_kept)
+        query = api.QueryAll(0, questions, options.timeout, last_kept=options.last_kept)
         answer = await _ask(request, query, options)
         pairs = zip(answer.replies, asked, strict=True)
         return await self._aside(lambda: [whole(Reply(it, spec, "window", args), False) for it, args in pairs])

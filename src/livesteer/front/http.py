@@ -265,11 +265,21 @@ def conversation_of(request: web.Request) -> Conversation:
     return conversation
 
 
+async def seen_by(request: web.Request, options: SeenOptions) -> api.Seen:
+    """A request that doesn't say what it has seen may follow any other of its user's, on any connection."""
+    conversation, stated = conversation_of(request), options.newest_seen
+    if not stated.attempt:
+        await conversation.catch_up()
+    return conversation.added_to(stated)
+
+
 async def ask(request: web.Request, message: Any, options: Options) -> Any:
     text.check_args(message)
     conversation = conversation_of(request)
     try:
         async with asyncio.timeout(options.timeout + GRACE_S):
+            if isinstance(message, api.Query | api.QueryAll) and isinstance(options, SeenOptions):
+                message.seen = await seen_by(request, options)
             return await conversation.request(message, len(request.raw_path) + request.content.total_bytes)
     except TimeoutError:
         return api.Failure.of(0, Unavailable(f"no answer in {options.timeout:g} s"))

@@ -20,7 +20,7 @@ from livesteer.client.bulk.chunk_queue import ChunkQueue
 from livesteer.client.bulk.gathered import array_names, describe
 from livesteer.client.bulk.throttle import Throttle
 from livesteer.client.bulk.transfer import Transfer, incomplete, lease_s
-from livesteer.front.http import ReadOptions, caller_of, connection_of, conversation_of, reserved
+from livesteer.front.http import ReadOptions, caller_of, connection_of, conversation_of, reserved, seen_by
 from livesteer.gateway import Gateway
 from livesteer.gateway.gathers import Gathers
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
@@ -88,7 +88,7 @@ class TarRoute:
             request.match_info["object"],
             list(options.field),
             region or None,
-            conversation.added_to(options.newest_seen),
+            await seen_by(request, options),
             timeout_s=options.timeout,
             lease_s=lease_s(options.timeout),
             chunk_bytes=CHUNK_BYTES,

@@ -78,7 +78,10 @@ async def serve(connection: Connection, request: web.Request) -> web.StreamRespo
         if message.type is WSMsgType.PING:
             await socket.pong(data)
         elif message.type is not WSMsgType.PONG:
+            was_logged_in = browser.logged_in
             browser.read(data)
+            if browser.logged_in and not was_logged_in:
+                await browser.catch_up()
         elif data == _ECHO and connection.outlet:
             connection.outlet.echoed()
         await asyncio.sleep(0)  # A socket with many messages waiting must not keep others from their turn.
