@@ -211,7 +211,8 @@ def budget(run: Run, as_json: bool, share: str | None) -> None:
     if as_json:
         output.print_json({"budget": found.budget, "overhead": found.overhead})
     else:
-        click.echo(f"The budget is {found.budget:.1%} of step time. Steering now takes {found.overhead:.1%}.")
+        unit = "" if found.budget is None else " of step time"
+        click.echo(f"The budget is {output.budget_text(found.budget)}{unit}. Steering now takes {found.overhead:.1%}.")
 
 
 @contextmanager

@@ -77,6 +77,10 @@ def table(rows: Iterable[Sequence[str]], headings: Sequence[str] = (), title: st
     click.echo("\n".join(line.rstrip() for line in captured.get().splitlines()), color=True)
 
 
+def budget_text(budget: float | None) -> str:
+    return "not known yet" if budget is None else f"{budget:.1%}"
+
+
 def show_status(status: api.Status, nodes: bool) -> None:
     rows = [("run", f"{status.run_id}, attempt {status.attempt}, through {status.gateway}"), ("state", status.state)]
     if status.holding_up:
@@ -86,7 +90,7 @@ def show_status(status: api.Status, nodes: bool) -> None:
     slow = [name for name, text in status.slow.items() if text not in status.problems]
     reasons = dict.fromkeys("see the problems" if it in status.problems else it for it in status.needs_person)
     rows += [
-        ("overhead", f"{status.overhead:.1%} of step time; the budget is {status.budget:.1%}"),
+        ("overhead", f"{status.overhead:.1%} of step time; the budget is {budget_text(status.budget)}"),
         ("made of", ", ".join(f"{name} {share:.1%}" for name, share in status.shares.items())),
         ("answered", _LANES.get(status.lane, "")),
         ("ranks", _ranks(status)),

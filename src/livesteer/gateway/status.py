@@ -123,7 +123,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         time if run_state.is_current else None,
         vitals.step_s,
         run_state.allowance.share,
-        gateway.budget(),
+        None if (log.is_unread or log.refusal) and not run_state.allowance.period else gateway.budget(),
         run_state.everyone.bit_count(),
         run_state.heard.bit_count(),
         run_state.holding_up() if run_state.stuck else [],

@@ -650,7 +650,7 @@ class Status(Message):
     time: float | None
     step_s: float
     overhead: float  # Steering takes this share of step time, as the ranks count it.
-    budget: float
+    budget: float | None  # It is None until the gateway has read its log or heard from the ranks.
     ranks: int
     ranks_reachable: int
     holding_up: list[str]  # These nodes keep a stalled step from finishing.

@@ -67,10 +67,10 @@ export function showStatus(status, objects) {
     ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
     make(
       "p",
-      { className: overhead > budget ? "warn" : "" },
-      `Overhead ${percent(overhead)}, of a ${percent(budget)} budget`,
+      { className: overhead > (budget ?? 1) ? "warn" : "" },
+      budget == null ? "The budget is not known yet" : `Overhead ${percent(overhead)}, of a ${percent(budget)} budget`,
     ),
-    make("meter", { max: budget, high: 0.9 * budget, value: overhead, ariaLabel: "Overhead" }),
+    make("meter", { max: budget ?? 1, high: 0.9 * (budget ?? 1), value: overhead, ariaLabel: "Overhead" }),
     ...(status.advice ? [make("p", { className: "warn" }, status.advice)] : []),
     ...Object.entries(status.held_back).map(([user, seconds]) =>
       make("p", { className: "warn" }, `The next costly request of ${user} waits ${number(seconds, 2)} s or more`),
