@@ -42,6 +42,7 @@ from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, BALLOTS
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import TRACK, Command
+from livesteer.rank.bindings.binding import Stale
 from livesteer.rank.boundary import parting
 from livesteer.rank.boundary.accounts import Accounts
 from livesteer.rank.boundary.due import Due, Frame, Situation, are_answers_due, decide, is_frame_due, may_meet
@@ -568,6 +569,8 @@ class Boundary:
         given = self._bindings.run_solver(proposal.function)
         self._asking_s = self._asking_s[1], clock.held_s() - began_s
         self._effects_s = self._sensor.add_effects(*self._effects.end())
+        if is_commanded:  # `on_access` has run before the proposal, so may have copied the last step's diagnostics.
+            self._bindings.note_change(Stale.VALUES)
         return given
 
     def _force_early(self) -> list[float]:

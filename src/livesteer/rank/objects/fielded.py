@@ -520,8 +520,10 @@ class Fielded(Steerable):
             now = self._read(field)
         except UsageError as error:
             return str(error)
-        is_undone = getattr(now, "shape", None) == given.shape and not len(changes(before[edited], now.cells()[edited]))
-        return str(self.misfit(field, _UNSTORED)) if is_undone else ""
+        if getattr(now, "shape", None) != given.shape:
+            return ""
+        has_arrived = any(len(changes(before[it], now.take(it.tobytes()))) for it in (edited[:1], edited))
+        return "" if has_arrived else str(self.misfit(field, _UNSTORED))
 
     def _finish_write(self, field: str, table: Layout | Rows | Topology | None, finish: Finish) -> None:
         """A write in place gives its `table`. It isn't looked at again after a regrid, which may free its array."""
