@@ -12,3 +12,5 @@ Send a file's contents as an array argument, which is logged.
 **Test.** An expected failure in `tests/races/test_limits_of_resumes.py`.
 
 **[The checking mode](../checking-mode.md)** raises if a resumed handler makes other edits from the very same state, which a sound solver's can't. An ordinary run is unchanged. See `test_a_handler_that_writes_otherwise_in_a_resume`, in `tests/rank/checking/`.
+
+[A check for ordinary runs](../checks-by-default.md) was weighed again later, and not turned on.

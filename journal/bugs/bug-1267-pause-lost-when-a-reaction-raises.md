@@ -1,6 +1,6 @@
 # Bug 1267: a pause is `applied`, but the run goes on while a series' reaction raises
 
-State: partly fixed
+State: fixed
 
 A model found it, testing the fix of [bug 1260](bug-1260-series-end-value-not-held.md). Release cdf9a99a has it too.
 
@@ -23,8 +23,8 @@ Ctrl-C or an exit within a reaction ends the pause on all ranks. A rank whose wr
 
 That model also saw an exit in a later reaction of the pause be dropped, since only the first error was kept. An exit now goes before any error.
 
-**What is left.** Of a step's ordinary errors, `apply` raises only the first, as it always has for one batch and in a replay. Each command's outcome has its own. So a solver that catches the first never sees a later one of that pause.
-One call can raise only one, and to raise the others from later calls would run steps in between, as this bug did. An error that stands for both would end solvers that catch each. `test_a_later_error_of_a_pause_reaches_the_solver` is expected to fail.
+**Later errors.** `apply` raised only the first of a step's errors, and dropped the rest. To raise them from later calls would run steps in between, as this bug did, and an error that stands for all would end solvers that catch each.
+So each other error is now logged, and the first twenty that differ are notes of the one that is raised. `test_a_later_error_of_a_pause_reaches_the_solver` failed before.
 
 **Test.** `test_a_reactions_error_is_raised_once_the_pause_is_over`, in `tests/races/test_plans_and_pauses.py`, and two tests of pauses in `tests/bmi/test_command.py`, failed before. The finder's script passes.
 

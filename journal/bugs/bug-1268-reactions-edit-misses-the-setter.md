@@ -25,7 +25,7 @@ Always giving a draft was weighed: a reaction that edits the solver's own array 
 A handler has no such doubt, since its drafts have always gone to the setter. And the old fault is the lesser: that reaction never works, so its first trial shows it, where the fixes spoiled working solvers now and then.
 
 **Fix.** [`with target.editing(field)`](../one-way-through-a-setter.md) calls the setter in a reaction too. A plain `edit` there changes nothing that it didn't before. But if it gave a new copy, and the field lacks that copy's values when the reaction ends, the command is `failed`, and the job goes on.
-A plain `edit` of a buffer that the getter reuses still looks like one of the solver's own array. The manual says that it is lost, and the block has no such limit.
+A plain `edit` of a buffer that the getter reuses looks like one of the solver's own array. [It is now reported too](bug-2051-edit-of-a-reused-buffer.md).
 
 **Test.** `tests/races/test_reactions_edits.py` and `tests/rank/objects/test_drafts.py`.
 

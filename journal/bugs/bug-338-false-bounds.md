@@ -19,3 +19,5 @@ To be sure of each reply, every patch would have to be read for it, which is all
 **Cost:** a comparison for each tile that is read, and the audit's reads.
 
 **[The checking mode](../checking-mode.md)** compares every bound with every cell before each `publish`, and raises. An ordinary run is unchanged. See `test_a_bound_that_is_false_for_one_step`, in `tests/rank/checking/`.
+
+[A check for ordinary runs](../checks-by-default.md) was weighed again later, and not turned on.

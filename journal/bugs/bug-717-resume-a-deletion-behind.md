@@ -23,7 +23,10 @@ The note was first written at once, under the attempt's number. A model, testing
 
 It costs a small file for each such deletion, for which rank 0 waits 0.25 s at most.
 
-**What no rule closes.** A job that ends before either leaves just what one leaves that would never have deleted, or only tidied up. The note is also lacking in a branch or a restored folder, or if rank 0 has moved to a machine with its own copy of the folder.
+**What no rule closes.** A job that ends before either leaves just what one leaves that would never have deleted, or only tidied up. The note is also lacking if rank 0 has moved to a machine with its own copy of the folder.
 The first is an expected failure in the same file.
 
 **[The checking mode](../checking-mode.md)** warns if a name is declared again after a `delete` that followed that step's checkpoint. An ordinary run is unchanged. See `test_a_name_that_is_used_again_after_a_checkpoint`, in `tests/rank/checking/`.
+
+**Backups and branches now carry the notes,** in the backup's table of settings. `test_an_attempt_in_a_new_folder_is_stopped_as_one_in_the_old_is`, in `tests/log/test_notes_of_deletions.py`, failed before. It packs and unpacks a backup's notes, and starts no processes.
+A note is still lacking if it is newer than the backup, or rank 0 has its own copy of the folder. To keep it in the log would close that, but needs a new kind of record. That was not built.

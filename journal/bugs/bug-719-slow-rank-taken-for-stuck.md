@@ -15,3 +15,5 @@ A longer limit only moves T. The message names the cure, and a `check` avoids bo
 **Test.** Both cases of `tests/rank/collectives/test_failures.py` failed before. They replace the tests that required the job's end.
 
 **Cost.** A job whose other ranks do wait in a collective now hangs until its owner or the scheduler ends it. `livesteer status` exits with 3 meanwhile. `livesteer tend` doesn't end a stalled run.
+
+**A later fix.** The message said to resume with `skip`, which a resume refuses. It now gives the take-over that leaves the command out. The same two tests failed before.

@@ -26,3 +26,5 @@ patches were dealt at random. Both refuse right programs to catch a wrong one. O
 **Cost.** A maximum or minimum of a region with holes takes two rounds. An agent adds up areas whenever a layout changes.
 
 **[The checking mode](../checking-mode.md)** compares all ranks' outlines at each step, and raises. An ordinary run is unchanged. See `test_a_patch_that_moves_onto_another_ranks`, in `tests/rank/checking/`.
+
+[A check for ordinary runs](../checks-by-default.md) was weighed again later, and not turned on.
