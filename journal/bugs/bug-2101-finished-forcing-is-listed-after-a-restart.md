@@ -10,6 +10,6 @@ A model suspected it from the code, and another showed it in the simulator with 
 
 **What stays.** With no node left, the time of the last command is still all that is known, so a forcing that ran out after it is listed.
 
-**Test.** `tests/races/test_active_after_a_restart.py` failed before.
+**Test.** `tests/races/test_active_after_a_restart.py` failed before. Its case with no node is expected to fail.
 
 **Cost.** Just after a gateway's start, these lists wait for the nodes, or about 4 s if there are none.

@@ -8,7 +8,7 @@ It was a lead, and a model reproduced it: all roles were killed, and a gateway c
 
 **Fix.** The status then has no budget. The shell and the console say that it is not known, and the metrics leave it out.
 
-**Test.** `tests/races/test_budget_after_a_restart.py` failed before.
+**Test.** `tests/races/test_budget_after_a_restart.py` failed before. The finder's script wants 0.2 and nothing else, so it still fails: it now sees no budget. Only the log can vouch for one.
 
 **Cost.** `status.budget` can be `None`.
 

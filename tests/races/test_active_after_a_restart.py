@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support import unmet
 from tests.support.races.history import Plant
 from tests.support.races.schedules import done, run_to
 
@@ -22,3 +23,16 @@ def test_a_forcing_is_listed_only_while_its_series_lasts(boot, lasts_s):
         thaw()
     world.until(listing.done, "the list has not come")
     assert [it.index for it in listing.result()] == ([forcing.index] if lasts_s > 1 else [])
+
+
+@unmet("bug 2101: the log has only the model time of its last command")
+def test_nor_is_a_finished_one_listed_when_no_node_is_left(boot):
+    world = boot(toy=Plant)
+    end = world.job.step / Plant.clock + 2
+    forcing = done(user := world.user("ann").ready(), lambda run: run.follow("inlet", "flow", [0, end], [0, 3]))
+    run_to(world, forcing.step + 60)
+    world.job.kill()
+    for name in world.names:
+        world.kill(name)
+    world.start("gateway0")
+    assert not user.call(lambda run: run.active())

@@ -7,6 +7,7 @@ import pytest
 from livesteer.front import tokens
 from livesteer.gateway.tallies import Tallies
 from tests.simulator.seams import watch
+from tests.support import unmet
 from tests.support.races.plain_http import Curl
 
 PROBE = "/api/objects/row/views/probe?field=level&at=0.5,0.5"
@@ -50,6 +51,15 @@ def test_nor_when_the_gateway_that_showed_the_step_is_lost(boot):
     shown = curl.get(0, PROBE)["step"]
     world.kill("gateway0")
     assert curl.get(2, PROBE)["step"] >= shown
+
+
+@unmet("bug 955: a gateway that another can't reach goes on showing steps")
+def test_nor_while_the_gateways_are_cut_off_from_each_other(boot):
+    world, curl = with_a_lagging_gateway(boot)
+    world.cut("gateway0", "gateway2")
+    curl.get(2, PROBE), curl.get(0, PROBE)
+    until_it_is_behind(world)
+    assert curl.get(0, PROBE)["step"] <= curl.get(2, PROBE)["step"]
 
 
 def test_a_user_does_not_wait_for_what_another_was_shown(boot):
