@@ -10,6 +10,6 @@ State: tried and failed
 | No step takes 50 ms for a first burst of 15 ms calls | 60 ms | The call that passes the limit can't be timed before it has run, or stopped halfway ([bug 1004](bug-1004-one-request-lengthens-one-step.md)) |
 | A client goes back to a gateway that pauses every second | It stays away for 6 s | With its wariness cut from 4 s to 0.25, the test still failed |
 | A load of 1.25 times what fits is cut within 5 s | It may first owe 40 ms | With a quarter of that grace it passes, but `test_a_slow_spell_of_the_host_is_met_by_sharing_boundaries` then fails |
-| A lone client's looks get 2% of the step | 1.975% | With half of the budget for fetching, not 0.4, it passes. That was not kept: it would take from every other request, for a fortieth of a point here. Release 0.4.0 gives 2.2%, as a side effect that was not traced, so this limit is an ordinary test again |
+| A lone client's looks get 2% of the step | 1.975% | With half of the budget for fetching, not 0.4, it passes. That was not kept: it would take from every other request, for a fortieth of a point here |
 
 **Tests.** The cases that are marked with this number, in `tests/races/test_storms.py`, `test_dear_commands.py`, `test_doubts.py` and `test_accounts.py`, and in `tests/budget/test_controller.py`.
