@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import re
 from collections.abc import Iterable, Mapping
@@ -294,11 +295,14 @@ def _plain(name: str, value: Any, is_array: bool) -> Any:
     return np.asarray(array) if is_array and not isinstance(value, np.generic) else array.tolist()
 
 
-def bulky(args: dict[str, Any], inline_bytes_max: int = INLINE_BYTES_MAX) -> list[str]:
-    """The names of the arrays that have to travel apart from their command. Raises if they are too large."""
+def bulky(args: dict[str, Any], share_bytes: float = math.inf) -> list[str]:
+    """The names of the arrays that have to travel apart from their command. Raises if they are too large.
+
+    A command that is one of many in a message may keep only its share of that.
+    """
     sizes = {name: value.nbytes for name, value in args.items() if isinstance(value, np.ndarray)}
     large: dict[str, int] = {}
-    while sum(sizes.values()) > inline_bytes_max and len(large) < blobs.UPLOADS_MAX:
+    while sum(sizes.values()) > min(INLINE_BYTES_MAX, share_bytes) and len(large) < blobs.UPLOADS_MAX:
         name = max(sizes, key=sizes.__getitem__)
         large[name] = sizes.pop(name)
         blobs.check_size(name, large[name])

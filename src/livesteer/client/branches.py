@@ -54,8 +54,8 @@ async def additions(run: Any, add: Any, timeout: float | None) -> tuple[list[Com
     if not items:
         return [], {}
     await run.objects(timeout)
-    inline_bytes_max = min(arguments.INLINE_BYTES_MAX, _MESSAGE_BYTES_MAX // 2 // len(items))
-    parted = [_parted(*_read(run, it), inline_bytes_max) for it in items]
+    share_bytes = _MESSAGE_BYTES_MAX // 2 // len(items)
+    parted = [_parted(*_read(run, it), share_bytes) for it in items]
     if (size := sum([len(codec.encode(it)) for it, _ in parted])) > _MESSAGE_BYTES_MAX:
         raise BadRequest(f"without their arrays, the additions take {size} bytes; the limit is {_MESSAGE_BYTES_MAX}")
     answer = await run.session.request(api.CheckAdditions(0, [it for it, _ in parted]), seconds(timeout, run.timeout))
@@ -69,9 +69,9 @@ async def additions(run: Any, add: Any, timeout: float | None) -> tuple[list[Com
     return made, arrays
 
 
-def _parted(step: int, call: api.Call, inline_bytes_max: int) -> tuple[api.Addition, dict[Blob, bytes]]:
+def _parted(step: int, call: api.Call, share_bytes: int) -> tuple[api.Addition, dict[Blob, bytes]]:
     """Large arrays are never sent, as the parent would store them. A long series is checked there by its two ends."""
-    args, names = dict(call.args), arguments.bulky(call.args, inline_bytes_max)
+    args, names = dict(call.args), arguments.bulky(call.args, share_bytes)
     is_series = bool(names) and not call.object and call.command == FOLLOW
     large = {}
     for name in COLUMNS if is_series else names:
