@@ -35,4 +35,5 @@ def test_nor_is_a_finished_one_listed_when_no_node_is_left(boot):
     for name in world.names:
         world.kill(name)
     world.start("gateway0")
+    world.run(5)
     assert not user.call(lambda run: run.active())
