@@ -18,7 +18,7 @@ Only the chosen option was built. The others were weighed on paper.
 After a conflict the basis moves to the last entry that was shown, and not to the present. So a second Send meets whatever came while the user was reading.
 It moves only for the place that was refused. At first it moved for the whole form, so a user who answered a conflict by choosing another region overwrote an earlier write there, which no conflict had shown.
 The note counts as an input too, since a form that is still filled in from the last command needs no other.
-A conflict with a forcing leaves the basis alone, since the log names only the forcing then, and an earlier write may be hidden behind it. If the forcing began after the basis, that costs two more presses.
+A conflict with a forcing leaves the basis alone, since the log names only the forcing then, and an earlier write may be hidden behind it. If the forcing began after the basis, **Override** meets it again as a later write. That cost two more presses, so the page now goes on by itself if the second conflict names nothing else.
 
 The console's commands overlook their own user's writes. Otherwise the second of two tabs that waited through an outage would be refused, as would a second command on a held map. Since [bug 976](bugs/bug-976-tabs-at-two-gateways-reorder.md) they don't overlook those of that user's consoles at other addresses or in other browsers.
 

@@ -12,6 +12,7 @@ A model found these, using release 0.3.0 in Chromium. The tests are in `tests/co
 | Enter did nothing while an earlier command waited | Browsers pass over it while the button is disabled. The form says that it was not sent |
 | A conflict with over 16 writes said that Send would go on top | The log names the oldest 16. The page says that there may be more |
 | A conflict after a reload listed no entries | The resumed command's error went to nobody |
+| Overriding a forcing that began during the typing took two more presses | The forcing is also a later write. The page sends again if that conflict names only what the user has overridden |
 | An overridden forcing's row said nothing | The log doesn't record it. The page finds the first write of the parameter before the series' end, among the rows on that page |
 | A search found nothing for `Rex` or `depth`, and refused another object's region | It gives a hint, offers the users that it has listed, and takes any object's regions |
 | The slider waited with a live map that had been refused | Another question now ends that wait |
@@ -21,6 +22,8 @@ A model found these, using release 0.3.0 in Chromium. The tests are in `tests/co
 | A forgotten alarm's row lost its firing | The gateway lists only alarms in force. A page that saw the firing keeps it |
 
 These have no test: labels on the map move clear of each other, a mean's `plain` is shown as "unweighted sum", and a plot's note leaves out the advice to ask with `last_kept`.
+
+**A wrong step.** With names in a probe's rows, I made a masked value null, and the page's table showed that as 0. It was caught on reading, and has a test.
 
 **Left.** A page that is opened after an alarm was forgotten doesn't show its firing. A reloaded tab whose forcing another tab has settled still refers to the history, since only that tab had the series with which to ask the log.
 An area's unit is `m²` in an answer and `m2` elsewhere. A row of the history has its time of day only in its tooltip. The form of an overridden forcing's user says nothing.

@@ -10,7 +10,7 @@ A model found it, testing an earlier fix. A page over HTTPS reconnects by itself
 The gateway's refusal stays final, since it can't know that a resume is coming, and a program must not wait for ever at a run that is over.
 A command that may already have left the page is not held, because only the log can say what became of it.
 
-**A wrong guess.** I expected the state `ended` there. A new gateway says `waiting`.
+**Wrong steps.** I expected the state `ended` there, and a new gateway says `waiting`. The wait also first came before the one for another tab's command, which kept the page from saying that it waited for that tab.
 
 **Test.** `test_a_command_that_waits_through_a_resume_waits_for_its_ranks_too`, in `tests/console/test_outages.py`.
 

@@ -131,3 +131,23 @@ def test_a_recorded_map_does_not_wait_with_a_live_one_that_was_refused(cluster, 
     page.fill("#moment", "0")
     console.shows("#shown", "recorded")
     expect(page.locator("#map-problem")).to_be_hidden()
+
+
+def test_a_forcing_that_began_during_the_typing_takes_one_override(cluster, rex, page):
+    console = Console(page).open(cluster)
+    console.form("breach", "set", inflow=50)
+    rex.follow("breach", "inflow", [0, 1e9], [1, 2]).wait()
+    console.send("rex is forcing")
+    page.click("#override")
+    console.shows("#fate", "#2 applied")
+
+
+def test_an_override_stops_at_a_write_that_was_hidden_behind_the_forcing(cluster, rex, page):
+    console = Console(page).open(cluster)
+    console.form("breach", "set", inflow=50, wind=1)
+    rex["breach"].set(wind=2)
+    rex.follow("breach", "inflow", [0, 1e9], [1, 2]).wait()
+    console.send("rex is forcing")
+    page.click("#override")
+    console.shows("#conflict", "wind=2")
+    assert len(rex.history()) == 2

@@ -93,3 +93,24 @@ def test_an_item_that_cannot_be_drawn_is_named_and_breaks_no_other(cluster, run,
         console.shows("figure output", "bed 101 m")
         console.shows("#kept", "sound")
         expect(page).to_have_url(re.compile("plots=.*sound"))
+
+
+def test_a_gauge_with_no_value_has_an_empty_cell(cluster, page):
+    def mask_the_first(socket):
+        def relay(message):
+            if isinstance(message, bytes) and b'"names"' in message:
+                size = int.from_bytes(message[:4], "little")
+                head, arrays = json.loads(message[4 : 4 + size]), message[4 + size :]
+                head["result"]["mask"] = {"$array": "bool", "shape": [3], "offset": len(arrays)}
+                text = json.dumps(head).encode().ljust(1020)
+                message = len(text).to_bytes(4, "little") + text + arrays + b"\1\0\0"
+            socket.send(message)
+
+        socket.connect_to_server().on_message(relay)
+
+    page.route_web_socket("**/api/ws", mask_the_first)
+    console = Console(page, (160, 80)).open(cluster)
+    console.form("valley", "views/probe", field="bed", at=json.dumps(GAUGES))
+    console.send("Step")
+    shown = page.locator("#answer td:last-child").all_inner_texts()
+    assert shown == [it["bed (m)"] for it in console.table("#answer")] and shown.count("") == 1

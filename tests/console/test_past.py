@@ -95,7 +95,7 @@ def test_gaps_are_shown_and_a_thinned_plot_saves_every_step(flood, page):
     page.route("**/series.js", with_less_room)
     cluster = flood()
     with cluster.connect(timeout=60) as run:
-        run.record("quay", "gauges", "values", {"field": "level", "ids": [3]}).wait()
+        run.record("quay", "gauges", "values", {"field": "level", "ids": [3], "allow_unknown": False}).wait()
         console = Console(page).open(cluster)
         console.press("quay")
         plot = "figure:last-of-type"

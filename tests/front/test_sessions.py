@@ -127,6 +127,7 @@ async def test_a_persons_sign_out_ends_all_their_consoles_and_no_program_or_late
     for _ in range(2):
         first, second, program = [await log_in(url, token, is_page) for is_page in (True, True, False)]
         assert await sign_out(url, first) == 204
+        assert "signed out" in (await log_in(url, second["key"]))["message"]
         later = await log_in(url, token, is_page=True)
         assert await sign_out(url, second) == 204  # This receipt comes late.
         kinds = [(await log_in(url, it["key"]))["type"] for it in (first, second, program, later)]

@@ -130,7 +130,7 @@ function firstRows({ headings, length, row }) {
   return [
     headings,
     ...Array.from({ length: Math.min(length, ROWS_MAX) }, (_, i) =>
-      row(i).map((it) => (typeof it === "string" ? it : number(it, 6))),
+      row(i).map((it) => (it === null ? "" : typeof it === "string" ? it : number(it, 6))),
     ),
   ];
 }

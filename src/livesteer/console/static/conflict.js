@@ -74,6 +74,11 @@ export class Conflicts {
     this.hide();
   }
 
+  /** The indices of the entries that are listed. */
+  get listed() {
+    return this.#entries.map(({ index }) => index);
+  }
+
   hide() {
     this.#entries = [];
     byId("conflict").hidden = byId("override").hidden = true;

@@ -61,7 +61,7 @@ export function overriderOf(row, rows) {
   if (command.key || command.name !== "follow" || began?.status !== "applied") return null;
   const [{ key, args }] = command.parts;
   const [parameter] = Object.keys(args);
-  const until = command.args.until ?? (command.args.times.data ?? command.args.times).at(-1);
+  const { times, until = (times?.data ?? times)?.at(-1) ?? Infinity } = command.args;
   const cancels = ({ key, name, args }) => !key && name === "cancel" && args.index === index;
   const sets = (write) => write.key === key && write.stock && Object.hasOwn(write.args, parameter);
   const inTurn = (a, b) => outcomeOf(a).step - outcomeOf(b).step || a.own.index - b.own.index;

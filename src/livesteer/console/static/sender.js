@@ -181,8 +181,8 @@ export class Sender {
           throw new Error(`${name} is no longer being sent, as the run or the user has changed.${doubt}`);
         }
         if (!mayHaveLeft) {
-          await unlessInterrupted(this.#waitForRanks(unsent));
-          await unlessInterrupted(ahead ? this.#waitFor(ahead) : this.#christen(record));
+          const christen = () => this.#waitForRanks(unsent).then(() => this.#christen(record));
+          await unlessInterrupted(ahead ? this.#waitFor(ahead) : christen());
           continue;
         }
         if (record?.request.void && this.link.up) tell(`Asking the log to withdraw ${name}…`, "warn");

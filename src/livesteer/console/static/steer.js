@@ -243,7 +243,7 @@ export class Steer {
     this.answer.clear();
     byId("last-kept").hidden = true;
     try {
-      await (form.isCommand ? this.#command(form, override) : this.#ask(form, form.read(), turn, lastKept));
+      await (form.isCommand ? this.#command(form, override, override ? this.conflicts.listed : []) : this.#ask(form, form.read(), turn, lastKept));
     } catch (error) {
       const mayBeStopped = ["rank_died", "unavailable", "ended"].includes(error.code) && this.link.up;
       if (turn === this.#turn) byId("last-kept").hidden = form.isCommand || lastKept || !mayBeStopped;
@@ -251,7 +251,8 @@ export class Steer {
     }
   }
 
-  async #command(form, override) {
+  /** `overridden` are the indices of the entries that the user has seen, and chosen to override. */
+  async #command(form, override, overridden = []) {
     this.#begin();
     const [{ texts, regions }, note, { conflicts }] = [form, byId("note").value, this];
     const call = form.call();
@@ -270,6 +271,9 @@ export class Steer {
     else if (!error && !isEdited) conflicts.reset(regions);
     else if (error?.message.startsWith("based_on")) conflicts.reset(regions); // A restore has dropped the basis.
     this.map.redraw();
+    // A forcing that began after the basis is also a later write. `show` has moved the basis past it.
+    const isOverridden = error?.entries?.length && error.entries.every(({ index }) => overridden.includes(index));
+    if (isOverridden && !isEdited) await this.#command(form, true);
   }
 
   async #ask(form, args, turn, lastKept) {
