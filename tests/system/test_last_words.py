@@ -35,3 +35,35 @@ def test_the_last_rows_are_a_gap_and_the_outcomes_are_saved_though_the_node_is_l
         series = ended.series("top")
         assert series.steps[-1] <= 40 and series.gaps[-1] == (series.steps[-1] + 1, 60)
         assert [it.outcome.status for it in ended.history() if it.index == index] == ["applied"]
+
+
+@pytest.mark.parametrize("is_gateway_down", [False, True])
+def test_an_agent_leaves_its_memory_and_its_rows_only_until_a_gateway_has_them(site, is_gateway_down):
+    site.init()
+    gateway, *node = site.roles()
+    job = Job(site, "job", last=60, pauses=[20, 40])
+    job.reach(20)
+    with connect(site) as run:
+        tickets = (
+            run.record("top", "water", "max", {"field": "level"}),
+            run["water"].track("peak", "level", shape=(1, 1)),
+        )
+        job.leave(20)
+        job.reach(40)
+        first, _ = [it.wait().step for it in tickets]
+    if is_gateway_down:
+        site.kill(gateway)
+    job.leave(40)
+    job.state()
+    if is_gateway_down:
+        site.end(*node)
+        gateway, *node = site.roles()
+        with livesteer.connect(site.folder) as run:
+            until(lambda: (it := run.status()).state == "ended" and not it.unsaved, "the end to be saved")
+    site.end(gateway)
+    site.end(*node)
+    cluster = load_cluster(site.folder)
+    assert not cluster.node_dir(cluster.nodes[0]).exists() and not list(site.folder.rglob("turns-*"))
+    with livesteer.open(site.folder) as ended:
+        assert ended.series("top").steps.tolist() == list(range(first, 61))
+        assert ended["water"].kept("peak").step == 60

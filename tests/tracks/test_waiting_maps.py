@@ -77,15 +77,19 @@ def test_whole_maps_are_stored_behind_pages_of_those_that_lack_a_share(monkeypat
         assert min([int(it.name.split("_")[2]) for it in world.folder.rglob("maps/*")], default=999) > first + 50
 
 
-def test_a_map_that_found_no_room_is_named_before_the_gateway_has_heard_of_its_step():
+def test_a_map_that_found_no_room_is_named_before_the_gateway_has_heard_of_its_step(monkeypatch):
+    leave = rank_tracks.Tracks._leave_map
+
+    def leave_some(self, node, path, track, offer):
+        (leave if offer.step % 40 else FULL)(self, node, path, track, offer)
+
+    monkeypatch.setattr(rank_tracks.Tracks, "_leave_map", leave_some)
     with World(Shape(toy=Sea, lane="boundary")) as world:
-        _, first = keep(world, 10)
-        for lost in range(start := first + 40 - first % 10, start + 200, 40):
+        keep(world, 10)
+        for lost in range(80, 240, 40):
             user = world.user(f"user{lost}")
             user.call(lambda run: run.objects())
-            reach(world, lost - 5)
-            with patch.object(rank_tracks, "_write", FULL), patch.object(Spill, "prepare", FULL):
-                world.until(lambda lost=lost: world.job.step > lost, "no step")
+            world.until(lambda lost=lost: world.job.step > lost, "no step")
             with pytest.raises(Incomplete, match="was lost"):
                 user.call(lambda run, lost=lost: run["sea"].kept("peak", at_step=lost))
 
