@@ -14,7 +14,7 @@ from livesteer.gateway.track_store import TrackStore
 from livesteer.past.store import Store
 from livesteer.rank.monitors import tracks as rank_tracks
 from livesteer.tracks import finals, interim, windows
-from livesteer.tracks.spill import FOLDER, Spill
+from livesteer.tracks.spill import FOLDER
 from tests.past.ponds import end, leave_only_gateways, reach
 from tests.simulator.world import Shape, World
 from tests.support.past.records import do
