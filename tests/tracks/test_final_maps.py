@@ -23,7 +23,7 @@ step, is_last = 0, False
 while not is_last:
     step, is_last = step + 1, os.path.exists("end")
     time.sleep(0.2)
-    steering.apply(step, float(step), last=is_last)
+    steering.apply(step, float(step), last=is_last and sys.argv[1] != "dies")
     steering.publish(step, float(step))
 print(step, flush=True)
 steering.close() if sys.argv[1] == "closes" else os._exit(0)
@@ -43,7 +43,7 @@ def running(home, *words):
             job.terminate()
 
 
-@pytest.mark.parametrize("ending", ["closes", "exits"])
+@pytest.mark.parametrize("ending", ["closes", "exits", "dies"])
 def test_a_run_exits_with_0_only_if_its_final_maps_are_saved(tmp_path, ending):
     (tmp_path / "solver.py").write_text(SOLVER)
     with running(tmp_path, "--", sys.executable, "solver.py", ending) as (job, run):
@@ -52,10 +52,15 @@ def test_a_run_exits_with_0_only_if_its_final_maps_are_saved(tmp_path, ending):
         run["water"].track("peak", "h", shape=(1500, 1500)).wait()
         (tmp_path / "end").touch()
         last, said = job.communicate(timeout=120)
-    if ending == "exits":
+    if ending == "dies":
         assert job.returncode == 1 and "the track 'peak' could not be saved" in said
         return
     assert job.returncode == 0, said
+    if ending == "exits":  # It has named its last step, so the ranks have left their snapshots.
+        with livesteer.open(tmp_path / "run") as ended:
+            peak = ended["water"].kept("peak")
+            assert peak.step == peak.min().value == peak.max().value == int(last)
+        return
     with running(tmp_path, "--resume", "--stay", "--", "true") as (_, run):
         peak, wet = (run.tracked("water", it) for it in ("peak", "wet"))
     assert peak.step == peak.value.min() == peak.value.max() == int(last)
