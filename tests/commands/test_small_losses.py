@@ -162,6 +162,52 @@ def test_a_loss_that_no_rank_sees_alone_is_partial(name, box, values):
     assert outcome.shortfall.asked - outcome.shortfall.changed == pytest.approx(lost) and "edge" in outcome.error
 
 
+@pytest.mark.parametrize("name", ["uniform", "tiled", "nested"])
+def test_a_write_that_a_rank_finds_partial_has_the_measured_loss(name):
+    random, count = np.random.default_rng(3), 0
+    mesh = MESHES[name](random)
+    for _ in range(12):
+        shape = shapely.MultiPoint(random.uniform((41, 11), (99, 39), (6, 2))).convex_hull
+        outcome = write(mesh, value=np.ones((3, 3)), region=polygon(shape), how="add")
+        lost = shape.area - mesh.take_integral()
+        if outcome.status == "partial" and not outcome.agreed:
+            count += 1
+            assert outcome.shortfall.asked - outcome.shortfall.changed == pytest.approx(lost)
+    assert count
+
+
+def lake(nested):
+    """Its wet cells lie between (40, 20) and (80, 60)."""
+    patches = [(0, (0, 0), (12, 8)), (1, (10, 6), (14, 10))][: 1 + nested]
+    values, wet = [np.zeros((8, 12)), np.zeros((4, 4))], [np.pad(np.ones((4, 4), bool), [(2, 2), (4, 4)])]
+
+    def declare(steering, rank):
+        fields = {"f": Field(writable=True, valid="wet"), "wet": Field(dtype="bool")}
+        mesh = steering.mesh("m", domain=(0, 0, 120, 80), cells=(12, 8), levels=2, nested=nested, fields=fields)
+        mesh.set_layout(*zip(*patches, strict=True))
+        mesh["f"], mesh["wet"] = lambda: values[: len(patches)], lambda: [*wet, np.ones((4, 4), bool)][: len(patches)]
+        return mesh
+
+    return Ranks(declare)
+
+
+@pytest.mark.parametrize("as_polygon", [False, True])
+@pytest.mark.parametrize(
+    "nested", [False, pytest.param(True, marks=unmet("bug 2204: no rank knows which hidden cells are valid"))]
+)
+def test_an_edge_that_lies_over_land_loses_nothing(nested, as_polygon):
+    ranks = lake(nested)
+
+    def status(*box, **how):
+        region = polygon(shapely.box(*box)) if as_polygon else box
+        command = ranks.command("write", field="f", value=np.ones((4, 4)), region=region, how="add")
+        return ranks.outcome(command, **how).status
+
+    assert status(26, 6, 94, 74) == "applied"
+    assert status(46, 26, 74, 54) == "partial"
+    assert status(26, 6, 94, 74, rules=6) == "partial"  # An old log repeats as it ran.
+
+
 def test_one_writes_gain_does_not_hide_anothers_loss():
     ranks, region = MESHES["uniform"](None).ranks, polygon(shapely.box(51.2, 20, 61.2, 60))
     parts = [ranks.command("write", field="f", value=it, region=region, how="add") for it in (1, [[1, -1]], [[-1, 1]])]

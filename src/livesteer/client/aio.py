@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Unpack
 import numpy as np
 
 from livesteer.client import arguments, compound, forcing, past, tracks
-from livesteer.client.abandoned import Abandoned
+from livesteer.client.abandoned import Abandoned, accumulates
 from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.follow import Follower
 from livesteer.client.options import CommandOptions, heed, taken_from
@@ -598,7 +598,8 @@ class Run:
         )
         pending.ticket = pending.acked.ticket = Ticket(pending, session, self.timeout)  # type: ignore[attr-defined]
         session.submit(pending, partial(_bulk().upload, session, arrays, timeout_s) if arrays else None)
-        self._abandoned.watch(pending, identity)
+        if accumulates(self.known.get, call.object, call.command, call.args):
+            self._abandoned.watch(pending, identity)
         return pending.acked
 
     def _ask(self, request: Any, timeout: float | None) -> Awaitable[Any]:

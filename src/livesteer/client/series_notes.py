@@ -11,7 +11,11 @@ _UNITS_MAX = 5  # that a refusal names
 _SCALED = re.compile(r"(?i)\d|(cu|cubic|sq|square|thousands?|millions?)\b")  # so that no word in it is the unit
 _BARE = re.compile(r"(?i)\s*units (?:in )?(\S+)\s*")
 _NO_UNIT = re.compile(r"(?i)^\W*\d|\d\d|^n/a$|(?-i:^[A-Z]+/[A-Z]+$)")
-_IN = re.compile(r"(?i)\bin ([^\s,;]*[^\s,;.)])")
+_FACTOR = r"(?:1000+ )?"  # as in "1000 m3/s"
+_IN = re.compile(rf"(?i)\bin (?:decimal |fractional )?({_FACTOR}[^\s,;]*[^\s,;.)])")
+# These only look like units: "in year 2100", "in MS Excel" and "in S. Wales".
+_NAMED = re.compile(r"\b(?i:in (year|month|week|day|hour|minute|second) \d)|\bin [A-Z]{1,2}\.? [A-Z][a-z]")
+_IN_WORDS = {"cubic f(?:ee|oo)t": "cfs", "cubic met(?:re|er)s?": "m3/s", "lit(?:re|er)s?": "l/s"}  # per second
 _PLURAL = re.compile(r"(?<=\w)\(s\)")  # as in "gauge(s)"
 _KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))unit(?:s|\(s\))?(?:[ _]of[ _](\w+))?\"?\s*[:=,;|\t]")
 
@@ -49,11 +53,17 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
 
 def in_titles(titles: list[str], takes: tuple[str, str]) -> tuple[str, str]:
     """The units, in brackets or after "in", that could be the two columns' for a simulation that `takes` these."""
-    found = [it for title in titles for it in headings.bracketed(_PLURAL.sub("", title))]
-    found += [it for title in titles for it in _IN.findall(title[:_CHARS_MAX])]
-    times = [it for it in found if takes[0] and _is_time_unit(it)]
-    values = [it for it in found if takes[1] and _is_value_unit(it) and _is_like(it, takes[1])]
+    found = [(it, re.sub(f"^{_FACTOR}", "", it)) for title in titles for it in _candidates(title[:_CHARS_MAX])]
+    times = [it for it, _ in found if takes[0] and _is_time_unit(it)]
+    values = [it for it, unit in found if takes[1] and _is_value_unit(unit) and _is_like(unit, takes[1])]
     return _joined(times), _joined(values)
+
+
+def _candidates(title: str) -> list[str]:
+    for words, unit in _IN_WORDS.items():
+        title = re.sub(rf"(?i)\b(?:in )?({_FACTOR}){words} per sec(?:ond)?\b", rf"in \g<1>{unit}", title)
+    title = _NAMED.sub("", _PLURAL.sub("", title))
+    return headings.bracketed(title) + _IN.findall(title)
 
 
 def _is_like(unit: str, declared: str) -> bool:

@@ -78,6 +78,7 @@ class Ticket(TicketBase):
         clock = self._session.loop.time
         timeout_s = self._seconds(timeout)
         deadline = clock() + timeout_s
+        self._order.is_claimed = True
         index = self.index or await self.settle(timeout_s)
         try:
             request = api.Await(0, index, client=self.client, seq=self.seq, proof=self._order.proof)

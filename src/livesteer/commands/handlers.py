@@ -210,15 +210,19 @@ def _stage_array(
     is_checked = resample == MEAN and write.keeps_integral and (is_whole or target.rules.accounts_for_cells)
     if is_checked and region.is_box and not is_whole:  # One that holds no centre has missed.
         is_checked = any(np.diff(grid.span(region.bounds, it), axis=0).all() for it in range(len(grid.scales)))
+    # An estimate follows the whole edge, and can't tell where that lies over cells that are not valid.
+    is_estimated = not (write.declared.valid and target.rules.measures_losses)
     if is_checked and region.is_box:
         asked = array if is_whole else Stretched(grid, values, box, radians, grid.box(region.bounds))
-        for block in () if asked.covers_domain else asked.lay_over(_find(write, region, overlapping)):
+        on_edge = _find(write, region, overlapping) if is_estimated and not asked.covers_domain else []
+        for block in asked.lay_over(on_edge) if on_edge else ():
             write.fall_short(asked.straddled(block, region))
         if target.rules.measures_losses:
             write.count(edge_losses.of_box(write, _find, grid, asked, region, radians))
     elif is_checked:
         corners, walls = np.reshape(box, (2, 3)), np.array([grid.low, grid.high])
-        write.fall_short(InPolygon(values, corners, region, walls).straddled(grid, target.layout))
+        if is_estimated:
+            write.fall_short(InPolygon(values, corners, region, walls).straddled(grid, target.layout))
         if target.rules.measures_losses:
             write.count(edge_losses.of_polygon(write, _find, grid, values, corners, region, radians))
     return _stage_cells(write, array.lay_over(found), partial(array.reduce, method=resample))

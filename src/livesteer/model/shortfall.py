@@ -6,11 +6,11 @@ whole write is lost, so that is judged where their receipts have been added up.
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import add
 
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 NOTABLE = 0.01  # A write that loses more than this share is partial.
 FAINT = 1e-4  # Nearly every sum of floats rounds, so rounding by less than this share is not reported.
@@ -101,9 +101,14 @@ def added_up(tallies: Iterable[Tally]) -> tuple[Tally, ...]:
     return tuple([it for _, it in sorted(by_part.items())])
 
 
-def shortfall_of(known: Shortfall | None, tallies: Iterable[Tally]) -> Shortfall | None:
-    """`known` is what the ranks have found at once. A tally adds to that only a notable loss of another kind."""
-    found = known
+def shortfall_of(known: Shortfall | None, tallies: Sequence[Tally]) -> Shortfall | None:
+    """`known` is what the ranks have found at once. A tally adds to that only a notable loss of another kind.
+
+    What they have found at an edge is an estimate, so what has been measured there takes its place.
+    """
+    found, total = known, sum(tallies, Tally())
+    if known and known.straddling and total.straddling and not (known.rounded or known.clipped or known.nonfinite):
+        found = replace(known, straddling=total.straddling, asked=total.edge_asked, changed=total.edge_changed)
     for it in tallies:
         is_news = not known or (it.is_notable and not (known.straddling or known.rounded or known.clipped))
         if is_news and it.shortfall:
