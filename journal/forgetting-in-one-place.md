@@ -26,7 +26,7 @@ The hook never runs between a command and its reaction. The BMI adaptor's hook c
 - A hook that mirrors the solver's variables into parameters would undo a `set` whose effect the solver has yet to see. So the hook's assignment to such a parameter is ignored until the solver has had control, or the command's reaction has run.
 - A hook that sets the same layout each time made a failed group impossible to take back, since the table was a new object. My first cure let any equal table stand. It compared ids alone, and two tests that move points failed. With all columns compared, seven more failed, whose handler sets the same rows itself so that its edit must stay. Now only a table that `on_access` has set may count as the same.
 - For the same reason a failed command lost its digest of which rank had which patches, and a resume that dealt them otherwise would have been refused. The digest is now taken before the hook runs.
-- A hook that refills a *writable* field from another copy would undo a write in the same `end_step`, which used to reach the solver. I first left that to the contract of own memory. But the write was then lost only if somebody was looking, a replay kept it, and the checking mode found nothing. To watch every write until the hook's next call cost memory without a bound, and one watcher's repair made the next think that the hook was harmless. So `commands/written.py` calls the hook straight after a field's first write. Only a field that it overwrites is copied around its later calls.
+- A hook that refills a *writable* field from another copy would undo a write in the same `end_step`, which used to reach the solver. I first left that to the contract of own memory. But the write was then lost only if somebody was looking, a replay kept it, and the checking mode found nothing. To watch every write until the hook's next call cost memory without a bound, and one watcher's repair made the next think that the hook was harmless. So `commands/written.py` watches the hook's first call after a field's first write. Only a field that it overwrites is copied around its later calls. That first left out [handlers' edits](bugs/bug-1631-hook-undoes-a-handlers-edit.md).
 
 ## Cost
 

@@ -172,6 +172,7 @@ class Bindings:
         self.unheard: set[str] = set()  # Each "object.name" that a command has set, and the solver has yet to act on.
         # By object and field: what keeps `on_access` from undoing this boundary's writes (commands/written.py).
         self.held: dict[Hashable, Callable[[], AbstractContextManager[None]]] = {}
+        self.is_watching = False  # True if the hook must run before the next command, to see what it alone does.
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
         self.unfinished = False  # True for a frame that is kept before `publish`, so new lent arrays may yet change.
@@ -215,7 +216,7 @@ class Bindings:
         """The solver's own loop has had control, or is about to."""
         self.forget(_TABLES)
         if self.unheard or self.held:
-            self.unheard, self.held = set(), {}
+            self.unheard, self.held, self.is_watching = set(), {}, False
 
     def update_objects(self, needed: Stale = Stale.VALUES) -> None:
         """Call it inside a timed call, before any object is used. It does nothing unless so much is stale."""
@@ -231,6 +232,7 @@ class Bindings:
             self.is_updating, self.stale = False, Stale.NOTHING
 
     def _holding_writes(self, on_access: Callable[[], object]) -> None:
+        self.is_watching = False
         with ExitStack() as stack:
             for hold in self.held.values():
                 stack.enter_context(hold())

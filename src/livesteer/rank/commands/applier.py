@@ -51,7 +51,7 @@ from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
 from livesteer.rank.commands.whereabouts import Whereabouts
-from livesteer.rank.commands.written import write_beside_hook
+from livesteer.rank.commands.written import guard
 from livesteer.rank.log.fates import read_vote, vote_for
 from livesteer.rank.objects.ghosts import follow_owners
 from livesteer.rank.objects.hidden import consult
@@ -246,7 +246,8 @@ class Applier:
         """Before a command, or a part of a group. A set of parameters that has no reaction uses no table."""
         if not (self._bindings.stale and rules.sees_earlier_changes) or self._reactions.owed:
             return
-        if not command.builtin or "program" in command.args or self._reactions.follow(command.effects):
+        needs_values = not command.builtin or "program" in command.args or self._reactions.follow(command.effects)
+        if needs_values or self._bindings.is_watching:
             self._bindings.update_objects(Stale.VALUES)
         elif not isinstance(self.targets.get(command.key), Parameters):
             self._bindings.update_objects(Stale.TABLES)
@@ -670,13 +671,13 @@ class Applier:
                     pieces = target.handlers[command.name].apply(target, **arguments)
                     return self._result_of_call(target, command, pieces)
                 staged = self._stage(target, command, arguments)
-            if originals and staged.writes and isinstance(target, Fielded):
+            if staged.writes and isinstance(target, Fielded):
                 field = command.args["field"]
-                originals.keep_cells(target, field, target.array(field), staged.rows, staged.blocks())
-            if isinstance(target, Fielded) and staged.writes and self._may_be_refilled(target, command):
-                write_beside_hook(self._bindings, target, command.args["field"], staged)
-            else:
-                target.write(staged.commit)
+                if self._has_hook and target.refilled.get(field, True) and not target.has_remote:
+                    originals = originals or Originals()
+                if originals:
+                    originals.keep_cells(target, field, target.array(field), staged.rows, staged.blocks())
+            target.write(staged.commit)
             return self._result_of(staged)
         except BaseException as failure:
             if isinstance(failure, Exception) and not is_promised:
@@ -686,14 +687,14 @@ class Applier:
             return self._failure(Cause.HANDLER, describe(failure))
         finally:
             self._bindings.keeper = None
+            if originals and self._has_hook:
+                guard(self._bindings, originals)
             self.verdicts.note_own_change()
 
-    def _may_be_refilled(self, target: Fielded, command: Command) -> bool:
-        """Whether `on_access` might undo a write. A setter or a reaction hands it to the solver before that can run."""
-        if not (self._bindings.on_access and target.refilled.get(command.args["field"], True)):
-            return False
-        is_handed_over = target.has_remote or self._reactions.follow(command.effects)
-        return self.rules.sees_earlier_changes and not (is_handed_over or self._reactions.owed)
+    @property
+    def _has_hook(self) -> bool:
+        """Whether `on_access` may run again after a write, and undo it."""
+        return self._bindings.on_access is not None and self.rules.sees_earlier_changes
 
     def _result_of_call(self, target: Steerable, command: Command, pieces: int | None) -> Result:
         declared = target.spec.commands[command.name].params.values()

@@ -1,8 +1,8 @@
-"""Keeps `on_access` from undoing a built-in write of the same boundary.
+"""Keeps `on_access` from undoing a command's write of the same boundary.
 
-The hook may refill a writable field from a copy that the solver updates only after the step. So it is called straight
-after a field's first write that changes anything. If it undoes that, the cells are put back, and from then on the field
-is held as it is through the hook's further calls in any boundary that has written to it.
+The hook may refill a writable field from a copy that the solver updates only after the step. So its first call after a
+field's first change is watched. If it undoes that change, the cells are put back, and from then on the field is held as
+it is through the hook's further calls in any boundary that has written to it.
 """
 
 from __future__ import annotations
@@ -11,31 +11,39 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 
-from livesteer.commands.handlers import Staged
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.commands.side_effects import places_of, restore_cells
 from livesteer.rank.commands.undo import Copies, Originals, copy_cells, differs
 from livesteer.rank.objects.objects import Fielded
 
 
-def write_beside_hook(bindings: Bindings, owner: Fielded, field: str, staged: Staged) -> None:
-    """Commit a write to a field that `on_access` is not known to leave alone."""
-    if field in owner.refilled:
-        owner.write(staged.commit)
-    else:
-        (originals := Originals()).keep_cells(owner, field, owner.array(field), staged.rows, staged.blocks())
-        ((_, _, rows, blocks),) = places_of(originals)
-        before = copy_cells(owner.array(field), blocks)
-        owner.write(staged.commit)
-        if not _has_changed(owner, field, before):
-            return
-        written = copy_cells(owner.array(field), blocks)
-        bindings.update_objects()
-        owner.refilled[field] = originals.stand() and _has_changed(owner, field, written)
-        if owner.refilled[field]:
-            restore_cells(owner.edit(field, rows, announced=True), written)
-    if owner.refilled[field]:
+def guard(bindings: Bindings, originals: Originals) -> None:
+    """Call it once a command has written, with what it has overwritten."""
+    for owner, field in dict.fromkeys([(it.field.owner, it.field.name) for it in originals.writes]):
+        if owner.refilled.get(field):
+            bindings.held[owner, field] = partial(_holding, owner, field)
+        elif field not in owner.refilled and not owner.has_remote:
+            bindings.held[owner, field] = partial(_watching, bindings, owner, field, originals)
+            bindings.is_watching = True
+
+
+@contextmanager
+def _watching(bindings: Bindings, owner: Fielded, field: str, originals: Originals) -> Iterator[None]:
+    """Learns whether the hook refills the field, if the command has changed it and no regrid has moved its cells."""
+    writes = [it for it in originals.writes if (it.field.owner, it.field.name) == (owner, field) and originals.stand()]
+    written = [copy_cells(owner.array(field), [block for block, _ in it.before]) for it in writes]
+    changed = [it for it in writes if _has_changed(owner, field, it.before)]
+    yield
+    del bindings.held[owner, field]
+    if not (changed and originals.stand()):
+        return
+    if any([not _has_changed(owner, field, it.before) for it in changed]):
+        owner.refilled[field] = True
+        for write, copies in zip(writes, written, strict=True):
+            restore_cells(owner.edit(field, write.rows, announced=True), copies)
         bindings.held[owner, field] = partial(_holding, owner, field)
+    elif not any([_has_changed(owner, field, it) for it in written]):
+        owner.refilled[field] = False
 
 
 @contextmanager
