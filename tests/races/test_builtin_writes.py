@@ -10,6 +10,7 @@ from livesteer.rank.commands.applier import Applier
 from tests.races.support import restart_ranks, steer
 from tests.simulator.seams import watch
 from tests.support.races.builtin_writes import Flats, add
+from tests.support.races.history import outcomes, resume
 from tests.support.races.schedules import done, run_to
 
 
@@ -91,3 +92,14 @@ def test_a_write_that_only_the_sum_of_its_tallies_makes_partial_is_repeated(boot
         restart_ranks(world, checkpoint)
         world.until(lambda: world.is_whole() and world.job.step > reached, "the run has not caught up", 120)
         assert user.call(lambda run: run.history())[-1].outcome == ended
+
+
+def test_a_skip_has_a_write_that_was_applied_measured_again(boot):
+    world = boot(toy=Flats)
+    user, source = world.user("ann").ready(), np.zeros((40, 160))
+    source[5, 5] = 0.02
+    for value in (-1e12, 0):
+        steer(user, "mud", "set", field="depth", value=value)
+    assert steer(user, "mud", "write", field="depth", value=source, how="add").status == "applied"
+    assert not resume(world, skip=(2,), revise=[3]).refusal
+    assert (outcomes(user)[-1].status, outcomes(user)[-1].agreed) == ("partial", "applied")

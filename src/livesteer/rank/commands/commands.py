@@ -844,7 +844,7 @@ class Commands:
             else:
                 receipt.closing = self._closing
         receipt.cost_s = passed.cost_s if passed else 0.0
-        self._outcomes.note(receipt, saved)
+        self._outcomes.note(receipt, saved, command)
         if command.key or command.name == GROUP:
             self._timings.note(command, receipt, self.pauses.paused)
         if not command.key:

@@ -12,8 +12,11 @@ from typing import NoReturn
 
 from msgspec.structs import astuple, replace
 
+from livesteer.compat.rules import rules_of
 from livesteer.model.entries import (
+    GROUP,
     RAN,
+    Command,
     Outcome,
     cure_for,
     times_differ,
@@ -42,7 +45,8 @@ class Outcomes:
         is_replay: bool,
     ) -> None:
         self.diverged = ""  # This says why the attempt is not the run's, if it isn't.
-        self.repeated: list[tuple[Receipt, Outcome]] = []  # This batch's repeats stand beside what the log has saved.
+        # This batch's repeats stand beside what the log has saved, and whether their losses are measured.
+        self.repeated: list[tuple[Receipt, Outcome, bool]] = []
         self.to_retime: list[tuple[Receipt, float]] = []  # These ended as saved, but perhaps not at this model time.
         self.actions_s = 0.0  # This rank has worked so long on actions, in all.
         self._comm = comm
@@ -64,11 +68,11 @@ class Outcomes:
         lapped_at, self._lapped_at = self._lapped_at, perf_counter() - self._comm.blocked_s
         return max(self._lapped_at - lapped_at, 0.0)
 
-    def note(self, receipt: Receipt, saved: Outcome | None) -> None:
+    def note(self, receipt: Receipt, saved: Outcome | None, command: Command | None = None) -> None:
         receipt.cost_s += self.lap_s()
         self._fates.note(receipt)
         if saved:
-            self.repeated.append((receipt, saved))
+            self.repeated.append((receipt, saved, command is not None and _is_measured(command)))
 
     def note_action(self, index: int, result: Result, saved: Outcome | None = None) -> Receipt:
         self._actions += 1
@@ -86,7 +90,7 @@ class Outcomes:
     def compare_with_log(self) -> None:
         """Compare a batch with the log, and tell it what may be changed. It finds that out by itself for actions."""
         repeated, self.repeated = self.repeated, []
-        for receipt, saved in repeated:
+        for receipt, saved, is_measured in repeated:
             now = shared(receipt)
             differs = not saved.ends_like(now) or self._fails_elsewhere(receipt, saved)
             if differs and self._repeats.is_firm(saved):
@@ -103,7 +107,8 @@ class Outcomes:
                     self._fates.watch(receipt)
                 continue
             # No rank knows the whole shortfall, so one that a skip may have changed is sent up again.
-            is_recounted = "partial" in (now.status, saved.status) and not self._repeats.is_firm(saved)
+            may_lose = "partial" in (now.status, saved.status) or (is_measured and now.status == "applied")
+            is_recounted = may_lose and not self._repeats.is_firm(saved)
             if differs or receipt.step != saved.step or saved.is_provisional or is_recounted:
                 self.note_revision(receipt)
             elif (self._skipped or self._repeats.may_revise(saved.index)) and saved.time is not None:
@@ -153,3 +158,11 @@ class Outcomes:
             return False
         rank = self._comm.rank
         return anywhere(self._uncounted, (rank in receipt.raised) != may_have_raised(rank, saved.ranks))
+
+
+def _is_measured(command: Command) -> bool:
+    """Whether it writes an array to a mesh, so that only the sum of the ranks' tallies may show it to be partial."""
+    writes_array = (command.key or command.name == GROUP) and any(
+        [it.builtin and "resample" in it.args for it in command.of_objects]
+    )
+    return bool(writes_array) and rules_of(command.format).measures_losses
