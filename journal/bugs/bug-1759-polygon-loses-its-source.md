@@ -8,7 +8,7 @@ A model found three such cases in plain use. A polygon across two levels lost 16
 
 **Fix.** [The loss is measured](../measured-losses.md), by each rank in its own cells, and judged in the sum.
 
-**What is left.** No rank knows the sum. If a node is not heard, or the outcome comes from a checkpoint after a crash, `pieces` is `None`, and only the older predictions can make it `partial`. A strict expected failure in the same file shows that. A branch measures again only a write that was `partial` in its parent.
+**What is left.** No rank knows the sum. If a node is not heard, or the outcome comes from a checkpoint after a crash, `pieces` is `None`, and only the older predictions can make it `partial`. A strict expected failure in the same file shows that.
 
 **Test.** `tests/commands/test_small_losses.py` holds 450 random cases on six kinds of mesh against Shapely, to a part in ten million, and has these three by themselves. They failed before. `tests/races/test_builtin_writes.py` resumes from before and after such a write.
 
