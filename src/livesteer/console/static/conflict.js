@@ -13,7 +13,7 @@ import { encode } from "./wire.js";
 const OVERRIDE = "; give override";
 const ENTRIES_MAX = 16; // that a refusal names
 const ON_TOP = "Look again. If you then press Send, yours goes on top.";
-const MAY_BE_MORE = `These are the oldest ${ENTRIES_MAX}, and History may have later ones. Send shows you those, before yours goes on top.`;
+const MAY_BE_MORE = `These are the oldest ${ENTRIES_MAX}. If there are later ones, Send shows you those first.`;
 
 const takesOverride = ({ message }) => message.includes(OVERRIDE);
 const usersOf = ({ entries }) => clip([...new Set(entries.map(({ command }) => command.user))].join(", "), 80);

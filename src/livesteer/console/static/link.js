@@ -107,7 +107,9 @@ export class Link extends EventTarget {
   get awaitedRepeat() {
     const { attempt, applied, state } = this.status ?? {};
     const isBehind = attempt > 1 && state === "running" && applied < this.ownApplied;
-    return isBehind ? `the resumed run has yet to repeat your command #${this.ownApplied}; reload to watch it catch up` : "";
+    return isBehind
+      ? `the resumed run has yet to repeat your command #${this.ownApplied}; reload to watch it catch up`
+      : "";
   }
 
   noteSilence(isSilent) {

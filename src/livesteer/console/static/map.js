@@ -178,7 +178,8 @@ export class MapView {
   /** Shows a view. What it leaves out stays as it is, and so does what the run doesn't have. */
   show(view) {
     const { camera, levels } = this;
-    const layer = () => [this.spec?.name, this.layers.choice.field, this.layers.choice.track?.index, this.layers.choice.isWhen].join();
+    const layer = () =>
+      [this.spec?.name, this.layers.choice.field, this.layers.choice.track?.index, this.layers.choice.isWhen].join();
     const before = layer();
     const set = (id) => {
       const isNew = [...byId(id).options].some(({ value, selected }) => value === view[id] && !selected);

@@ -15,7 +15,9 @@ function readSteps() {
 /** Who or what holds the run at this status, by its newest commands. A branch skips its parent's pauses. */
 function holderWords(records, status) {
   const isOfPausing = ({ key, name }) => !key && ["pause", "advance", "proceed"].includes(name);
-  const last = records.findLast(({ command, outcome }) => isOfPausing(command) && (outcome?.status ?? "applied") === "applied");
+  const last = records.findLast(
+    ({ command, outcome }) => isOfPausing(command) && (outcome?.status ?? "applied") === "applied",
+  );
   const isHeld = last && last.command.name !== "proceed";
   const hasEndedSince = isHeld && last.outcome && !isAtEnd(last.outcome) && isAtEnd(status);
   if (isHeld && !hasEndedSince) return `by ${last.command.user}`;

@@ -165,7 +165,8 @@ export class Recorded {
 
   #offerColumns(page) {
     const { control, places, names } = this;
-    const name = (i) => names[i] ?? page.columns[i] ?? places[i]?.map((it) => number(it, 9)).join(", ") ?? `value ${i + 1}`;
+    const name = (i) =>
+      names[i] ?? page.columns[i] ?? places[i]?.map((it) => number(it, 9)).join(", ") ?? `value ${i + 1}`;
     for (const id of page.ids ? Array.from(page.ids.data, String) : [undefined])
       for (let i = 0; i < widthOf(page) && this.#offered.size < CHOICES_MAX; i++) {
         if (this.#offered.has(`${id}/${i}`)) continue;

@@ -29,7 +29,8 @@ export function isAtEnd({ step, time }) {
 function branchWords({ parent_run_id, branch: { skipped, added, until_step, until_time } }, timeUnit) {
   const listed = ({ first, total }) =>
     total > first.length ? count(total, "command") : first.map((index) => `#${index}`).join(", ") || "nothing";
-  const end = until_time === null ? until_step !== null && `step ${until_step}` : `time ${quantity(until_time, timeUnit, 9)}`;
+  const end =
+    until_time === null ? until_step !== null && `step ${until_step}` : `time ${quantity(until_time, timeUnit, 9)}`;
   return sentences(
     `This is a what-if, and commands sent here don't reach its parent, run ${parent_run_id}`,
     `It skips ${listed(skipped)}, adds ${listed(added)}, and ${end ? `ends at ${end}` : "has no end"}`,

@@ -26,6 +26,9 @@ export async function sealed(secret) {
   const { privateKey, publicKey } = await subtle.generateKey(CURVE, false, ["deriveKey"]);
   const cipher = { name: "AES-GCM", length: 256, iv: new Uint8Array(12), additionalData: bytesOf(challenge) };
   const key = await subtle.deriveKey({ ...CURVE, public: theirs }, privateKey, cipher, false, ["encrypt"]);
-  const [point, text] = await Promise.all([subtle.exportKey("raw", publicKey), subtle.encrypt(cipher, key, bytesOf(secret))]);
+  const [point, text] = await Promise.all([
+    subtle.exportKey("raw", publicKey),
+    subtle.encrypt(cipher, key, bytesOf(secret)),
+  ]);
   return `lse_${toHex(point)}.${toHex(text)}`;
 }

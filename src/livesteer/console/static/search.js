@@ -28,7 +28,8 @@ export class Search {
   /** Why the search may not find what was meant, or "". */
   get hint() {
     const { user, field } = this.filters;
-    const meant = user && !this.#users.has(user) && [...this.#users].find((it) => it.toLowerCase() === user.toLowerCase());
+    const meant =
+      user && !this.#users.has(user) && [...this.#users].find((it) => it.toLowerCase() === user.toLowerCase());
     const isComputed = field && this.#objects.some(({ fields }) => fields[field]?.derive);
     return sentences(
       meant && `Names are matched exactly; there is a user “${meant}”`,

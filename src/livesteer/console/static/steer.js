@@ -243,7 +243,9 @@ export class Steer {
     this.answer.clear();
     byId("last-kept").hidden = true;
     try {
-      await (form.isCommand ? this.#command(form, override, override ? this.conflicts.listed : []) : this.#ask(form, form.read(), turn, lastKept));
+      await (form.isCommand
+        ? this.#command(form, override, override ? this.conflicts.listed : [])
+        : this.#ask(form, form.read(), turn, lastKept));
     } catch (error) {
       const mayBeStopped = ["rank_died", "unavailable", "ended"].includes(error.code) && this.link.up;
       if (turn === this.#turn) byId("last-kept").hidden = form.isCommand || lastKept || !mayBeStopped;

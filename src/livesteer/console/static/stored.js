@@ -43,7 +43,15 @@ export async function trackedScene(link, spec, track, isWhen) {
 }
 
 /** A square with an even side has no middle sample. The gateway gives the one after the middle, so the squares move. */
-function movedByHalf({ extent: [left, bottom, right, top], value: { shape: [rows, columns] } }, stride) {
+function movedByHalf(
+  {
+    extent: [left, bottom, right, top],
+    value: {
+      shape: [rows, columns],
+    },
+  },
+  stride,
+) {
   const [x, y] = [(right - left) / columns, (top - bottom) / rows].map((side) => side / stride / 2);
   return [left + x, bottom + y, right + x, top + y];
 }

@@ -74,7 +74,8 @@ function withOwnNames(placed) {
   const entries = Object.entries(placed).map(([name, value]) => [name.slice(name.indexOf(" ") + 1), value]);
   const [object, names, seen] = [Object.fromEntries(entries), entries.map(([name]) => name), new Set()];
   for (const name of names) {
-    if (seen.has(name)) throw new Error(`The name “${name}” is given twice in one JSON object; give each entry its own`);
+    if (seen.has(name))
+      throw new Error(`The name “${name}” is given twice in one JSON object; give each entry its own`);
     seen.add(name);
   }
   nameOrders.set(object, names);
