@@ -1,5 +1,7 @@
 """Fields whose functions fill one buffer are each read rightly, and views of the same cells are not copied."""
 
+from itertools import count
+
 import numpy as np
 import pytest
 
@@ -55,10 +57,43 @@ def test_a_rank_that_has_no_patch_for_a_while_finds_them_later(was_read):
     assert [it[0, 5, 5] for it in read_together(water).values()] == [1, -1]
 
 
-def test_views_of_the_same_cells_are_neither_copied_nor_tested_for_long():
+def test_views_of_the_same_cells_are_neither_copied_nor_tested_once_they_prove_too_quick_to_fill(monkeypatch):
     cells = np.zeros((1, 64, 64, 2))
     water = water_with({"u": lambda: cells[..., 0], "v": lambda: cells[..., 1], "east": lambda: cells[..., 0]})
-    for _ in range(3):
+    for tick_s in 1.0, 1.0, 1.0, 1e-9:
+        monkeypatch.setattr("livesteer.rank.bindings.staging.perf_counter", count(0, tick_s).__next__)
         cells += 1
         assert all([np.shares_memory(it, cells) for it in read_together(water).values()])
     assert not water._bindings.staging.has_work
+
+
+def test_components_of_one_array_are_not_tested():
+    cells = np.zeros((1, 64, 64, 2))
+    read_together(water := water_with({"u": lambda: cells[..., 0], "v": lambda: cells[..., 1]}))
+    assert not water._bindings.staging.has_work
+
+
+def test_lists_that_fill_one_buffer_keep_their_own_values_though_the_first_patches_are_equal():
+    def download(number):
+        host[...] = state[number]
+        return list(host)
+
+    state, host = np.zeros((2, 2, 64, 32)), np.empty((2, 64, 32))
+    water = water_with({"u": lambda: download(0), "v": lambda: download(1)})
+    water.set_layout([0, 0], [(0, 0), (32, 0)], [(32, 64), (64, 64)])
+    state[0, 1], state[1, 1] = 1, -1
+    assert [it[1][5, 5] for it in read_together(water).values()] == [1, -1]
+
+
+def test_fields_that_fill_one_buffer_may_be_equal_for_long():
+    """As a depth and its greatest value so far are, while the water rises."""
+
+    def download(number):
+        host[...] = state[number]
+        return host
+
+    state, host = np.zeros(2), np.empty((1, 64, 64))
+    water = water_with({"depth": lambda: download(0), "peak": lambda: download(1)})
+    for depth in [*range(10), 4]:
+        state[...] = depth, max(depth, state[1])
+        assert [it[0, 5, 5] for it in read_together(water).values()] == state.tolist()

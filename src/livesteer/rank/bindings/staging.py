@@ -2,8 +2,8 @@
 
 Asking one of those changes another's answer, so each answer is copied at once. Fields may also share memory because
 they are views of the same cells, and those must not be copied. Addresses can't tell the two apart, and nor can values
-while the fields are equal, as they often are at the start. So fields that overlap are tested before each use until it
-is clear. Until then they hold the same values either way.
+while the fields are equal, as they may be for any time. So fields that share cells are tested before each use until
+it is clear. Until then they hold the same values either way.
 """
 
 from __future__ import annotations
@@ -13,12 +13,10 @@ from time import perf_counter
 from typing import Any, Protocol
 
 import numpy as np
-from msgspec import Struct
 
 from livesteer._native import digest, spans
 
 _BYTES_PER_S_MAX = 1e11  # A function that returns faster than this has filled nothing.
-_STATES_MAX = 3  # Fields that have stayed equal through so many different states are the same cells.
 
 
 class Source(Protocol):
@@ -33,9 +31,7 @@ class Source(Protocol):
     def copy_answers(self, field: str) -> None: ...
 
 
-class _Overlap(Struct):
-    fields: list[tuple[Source, str]]
-    states: set[tuple[int, ...]] = set()
+_Overlap = list[tuple[Source, str]]
 
 
 class Staging:
@@ -62,33 +58,39 @@ class Staging:
         self.has_work = bool(self._overlaps)
 
     def _survey(self) -> list[_Overlap]:
+        """Components of one array lie between each other, and share no cell."""
         fields = list(self._fields) if len(self._fields) > 1 else []
-        answers = {it: cells for it in fields if (cells := _first_array(*it)) is not None}
+        answers = {it: arrays[0] for it in fields if (arrays := _arrays(_ask(*it)))}
         bounds = np.frombuffer(spans(list(answers.values())), np.int64).reshape(-1, 2).tolist()
-        overlaps: list[_Overlap] = []
+        runs: list[_Overlap] = []
         furthest = 0
         for (start, end), field in sorted(zip(bounds, answers, strict=True), key=lambda it: it[0]):
             if start >= furthest:
-                overlaps.append(_Overlap([]))
-            overlaps[-1].fields.append(field)
+                runs.append([])
+            runs[-1].append(field)
             furthest = max(furthest, end)
-        return [it for it in overlaps if len(it.fields) > 1]
+        overlaps = [
+            [it for it in run if any(np.shares_memory(answers[it], answers[other]) for other in run if other != it)]
+            for run in runs
+        ]
+        return [it for it in overlaps if it]
 
     def _settle(self, overlap: _Overlap) -> bool:
         """True once it is clear whether these fields fill one buffer."""
         answers, digests, may_fill = [], [], False
-        for field in [it for it in overlap.fields if it in self._fields]:
+        for field in [it for it in overlap if it in self._fields]:
             began_s = perf_counter()
-            if (cells := _first_array(*field)) is not None:
-                may_fill |= perf_counter() - began_s > cells.nbytes / _BYTES_PER_S_MAX
-                answers.append(cells)
-                digests.append(digest(cells, b""))
-        if digests != [digest(it, b"") for it in answers]:
-            for owner, name in overlap.fields:
+            given = _ask(*field)
+            took_s = perf_counter() - began_s
+            if arrays := _arrays(given):
+                may_fill |= took_s > sum([it.nbytes for it in arrays]) / _BYTES_PER_S_MAX
+                answers.append(arrays)
+                digests.append(_digests(arrays))
+        if digests != list(map(_digests, answers)):
+            for owner, name in overlap:
                 owner.copy_answers(name)
             return True
-        overlap.states.add(tuple(digests))
-        return not may_fill or len(overlap.states) >= _STATES_MAX
+        return not may_fill or len(answers) < 2
 
 
 def copy_of(given: Any) -> Any:
@@ -97,11 +99,16 @@ def copy_of(given: Any) -> Any:
     return given.copy("K") if isinstance(given, np.ndarray) else given
 
 
-def _first_array(owner: Source, field: str) -> np.ndarray | None:
-    """The field's stack of numbers, or its first patch."""
+def _ask(owner: Source, field: str) -> Any:
     with suppress(Exception):  # Whatever reads the field will meet that too.
-        given = owner.ask_read_only(field)
-        for it in given if isinstance(given, list | tuple) else [given]:
-            if isinstance(it, np.ndarray) and it.size and it.dtype.kind in "fiub":
-                return it.view(np.ndarray)
-    return None
+        return owner.ask_read_only(field)
+
+
+def _arrays(given: Any) -> list[np.ndarray]:
+    """A field's stack of numbers, or its patches."""
+    parts = given if isinstance(given, list | tuple) else [given]
+    return [it.view(np.ndarray) for it in parts if isinstance(it, np.ndarray) and it.size and it.dtype.kind in "fiub"]
+
+
+def _digests(arrays: list[np.ndarray]) -> list[int]:
+    return [digest(it, b"") for it in arrays]
