@@ -6,7 +6,7 @@ import pytest
 import livesteer
 from livesteer import Field, Param, commands
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import FORMAT, Command, Script
+from livesteer.model.entries import FOLLOW, FORMAT, Command, Script
 from livesteer.rank.checking.steering import CheckedSteering
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from tests.commands.ranks import Ranks
@@ -177,3 +177,123 @@ def test_a_write_stays_out_of_an_array_that_on_access_chooses_later():
 
     sent = [write("set", "salt", 1.0, WHOLE), set_knobs(layer=1), write("add", "salt", 2.0, WHOLE)]
     assert replay(solver, *sent) == [[1, 2]]
+
+
+@KINDS
+@pytest.mark.parametrize("format", [FORMAT, 6, 4])
+@pytest.mark.parametrize("first", ["handler", "reaction", "write with a reaction", "write"])
+def test_on_access_cannot_undo_any_kind_of_change_to_a_field(kind, format, first):
+    """As above. The hook is called again for the later commands, and for the last step's frame."""
+
+    def solver(steering, rank):
+        def dump(target):
+            target.edit("bed")[...] += 2
+
+        device, host = np.zeros((4, 8)), np.zeros((4, 8))
+        water = steering.mesh("water", domain=WHOLE, cells=(8, 4), fields={"bed": Field(writable=True)})
+        water.set_layout(0, (0, 0), (8, 4))
+        water["bed"] = lambda: host
+        water.command(dump)
+        water.command(lambda target: None, name="note", effects=("noted",))
+        water.request(lambda target: None, name="order", effects=("ordered",))
+        steering.react("ordered", lambda: dump(water))
+        if first == "write with a reaction":
+            steering.react("applied", lambda: None)
+        steering.on_access(lambda: np.copyto(host, device))
+        for step in 1, 2:
+            if steering.end_step(step, float(step), float, last=step == 2)[1]:
+                steering._publisher.bindings.update_objects()  # Showing the step would.
+                device[...] = host
+        return device[0, ::4].tolist()
+
+    change = {
+        "handler": Command("water#0", "dump", {}, format=format),
+        "reaction": Command("water#0", "order", {}, checked=True, queued=True, effects=("ordered",), format=format),
+    }.get(first, write("add", "bed", 2.0, WHOLE, format))
+    note = Command("water#0", "note", {}, effects=("noted",), format=format)
+    sent = change, note, write("add", "bed", 3.0, LEFT, format), note
+    assert replay(solver, *sent, kind=kind) == [[5, 2]]
+
+
+def test_a_handlers_edit_stays_out_of_an_array_that_on_access_chooses_later():
+    def solver(steering, rank):
+        layers, shown = np.zeros((2, 4, 8)), []
+        knobs = steering.parameters("knobs", layer=Param(0))
+        water = steering.mesh("water", domain=WHOLE, cells=(8, 4), fields={"salt": Field(writable=True)})
+        water.set_layout(0, (0, 0), (8, 4))
+        water["salt"] = lambda: shown[-1]
+        water.command(lambda target: target.edit("salt").fill(1), name="fill")
+        steering.on_access(lambda: shown.append(layers[knobs["layer"]]))
+        three_steps(steering)
+        return layers[:, 0, 0].tolist()
+
+    sent = [Command("water#0", "fill", {}, format=FORMAT), set_knobs(layer=1), write("add", "salt", 2.0, WHOLE)]
+    assert replay(solver, *sent) == [[1, 2]]
+
+
+@pytest.mark.parametrize(("hands_over", "expected"), [(False, 2), (True, 1.5)])
+def test_on_access_cannot_undo_a_set_that_its_reaction_has_left_for_the_solver(hands_over, expected):
+    def solver(steering, rank):
+        model, own = Swapping(steering), {"gain": 0.0}
+        knobs = steering._objects.own["knobs"]
+        steering.on_access(lambda: (model.lay_out(), knobs.__setitem__("gain", own["gain"])))
+        steering.react("gain", lambda: own.update(gain=min(knobs["gain"], 1.5)) if hands_over else None)
+        for step in 1, 2:
+            steering.end_step(step, float(step), float)
+        return knobs["gain"]
+
+    assert replay(solver, set_knobs(gain=2.0, effects=("gain",)), write("set", "bed", 5.0, LEFT)) == [expected]
+
+
+def test_on_access_cannot_undo_what_a_series_has_set_before_the_reduction():
+    def solver(steering, rank):
+        def propose():
+            steering._publisher.bindings.update_objects()  # Showing the step would.
+            return 1.0
+
+        knobs, seen = steering.parameters("knobs", gain=Param(0.0)), [0.0]
+        steering.on_access(lambda: knobs.__setitem__("gain", seen[-1]))
+        for step in range(1, 7):
+            steering.end_step(step, float(step), propose)
+            seen.append(knobs["gain"])
+        return seen[2:]
+
+    columns = {"times": np.array([0.0, 8.0]), "values": np.array([0.0, 8.0])}
+    assert replay(solver, Command("", FOLLOW, columns, parts=(set_knobs(gain=0.0),), format=FORMAT)) == [
+        [2, 3, 4, 5, 6]
+    ]
+
+
+def test_a_change_that_has_reached_the_solver_does_not_show_on_access_to_be_harmless():
+    def solver(steering, rank):
+        def fill(target):
+            target.edit("bed")[...] = device[...] = 1
+
+        device, host = np.zeros((4, 8)), np.zeros((4, 8))
+        water = steering.mesh("water", domain=WHOLE, cells=(8, 4), fields={"bed": Field(writable=True)})
+        water.set_layout(0, (0, 0), (8, 4))
+        water["bed"] = lambda: host
+        water.command(fill)
+        steering.on_access(lambda: np.copyto(host, device))
+        for step in 1, 2:
+            steering.end_step(step, float(step), float)
+        steering._publisher.bindings.update_objects()  # Showing the step would.
+        return host[0, 0]
+
+    assert replay(solver, Command("water#0", "fill", {}, format=FORMAT), write("add", "bed", 2.0, LEFT)) == [3]
+
+
+def test_a_reaction_may_edit_a_field_and_then_drop_its_spare_rows():
+    def solver(steering, rank):
+        def shrink():
+            model.water.edit("bed")[...] += 1
+            model.bed = model.bed[:2].copy()
+
+        model = Swapping(steering)
+        model.bed = np.zeros((3, 4, 4))
+        steering.react("regrid", shrink)
+        three_steps(steering)
+        return model.from_the_left()
+
+    regrid = Command("water#0", "regrid", {}, checked=True, queued=True, effects=("regrid",), format=FORMAT)
+    assert replay(solver, regrid, write("add", "bed", 5.0, LEFT)) == [[6, 1]]

@@ -170,9 +170,11 @@ class Bindings:
         self.staging = Staging()
         self.is_updating = False  # True while `on_access` runs.
         self.unheard: set[str] = set()  # Each "object.name" that a command has set, and the solver has yet to act on.
+        self.replaced: dict[str, Any] = {}  # Their former values, until `on_access` has assigned any other.
         # By object and field: what keeps `on_access` from undoing this boundary's writes (commands/written.py).
         self.held: dict[Hashable, Callable[[], AbstractContextManager[None]]] = {}
-        self.is_watching = False  # True if the hook must run before the next command, to see what it alone does.
+        self.watched: Any = None  # With some writes here, the hook runs before the next command, to see what it does.
+        self.guard_edit: Callable[..., None] = lambda *_: None  # It hears of a command's edit that has no `keeper`.
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
         self.unfinished = False  # True for a frame that is kept before `publish`, so new lent arrays may yet change.
@@ -215,8 +217,8 @@ class Bindings:
     def note_solvers_turn(self) -> None:
         """The solver's own loop has had control, or is about to."""
         self.forget(_TABLES)
-        if self.unheard or self.held:
-            self.unheard, self.held, self.is_watching = set(), {}, False
+        if self.unheard or self.replaced or self.held:
+            self.unheard, self.replaced, self.held, self.watched = set(), {}, {}, None
 
     def update_objects(self, needed: Stale = Stale.VALUES) -> None:
         """Call it inside a timed call, before any object is used. It does nothing unless so much is stale."""
@@ -232,7 +234,7 @@ class Bindings:
             self.is_updating, self.stale = False, Stale.NOTHING
 
     def _holding_writes(self, on_access: Callable[[], object]) -> None:
-        self.is_watching = False
+        self.watched = None
         with ExitStack() as stack:
             for hold in self.held.values():
                 stack.enter_context(hold())

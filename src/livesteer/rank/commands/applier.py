@@ -51,7 +51,7 @@ from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
 from livesteer.rank.commands.whereabouts import Whereabouts
-from livesteer.rank.commands.written import guard
+from livesteer.rank.commands.written import guard, guard_edit
 from livesteer.rank.log.fates import read_vote, vote_for
 from livesteer.rank.objects.ghosts import follow_owners
 from livesteer.rank.objects.hidden import consult
@@ -109,6 +109,7 @@ class Applier:
         self.rules = CURRENT  # Those of the command that is running.
         self._comm = comm
         self._bindings = bindings
+        bindings.guard_edit = partial(guard_edit, bindings)
         self._reactions = reactions
         self._incarnations = incarnations
         self._failures = failures
@@ -247,7 +248,7 @@ class Applier:
         if not (self._bindings.stale and rules.sees_earlier_changes) or self._reactions.owed:
             return
         needs_values = not command.builtin or "program" in command.args or self._reactions.follow(command.effects)
-        if needs_values or self._bindings.is_watching:
+        if needs_values or self._bindings.watched:
             self._bindings.update_objects(Stale.VALUES)
         elif not isinstance(self.targets.get(command.key), Parameters):
             self._bindings.update_objects(Stale.TABLES)
@@ -673,7 +674,7 @@ class Applier:
                 staged = self._stage(target, command, arguments)
             if staged.writes and isinstance(target, Fielded):
                 field = command.args["field"]
-                if self._has_hook and target.refilled.get(field, True) and not target.has_remote:
+                if self._bindings.on_access and target.refilled.get(field, True) and not target.has_remote:
                     originals = originals or Originals()
                 if originals:
                     originals.keep_cells(target, field, target.array(field), staged.rows, staged.blocks())
@@ -687,14 +688,10 @@ class Applier:
             return self._failure(Cause.HANDLER, describe(failure))
         finally:
             self._bindings.keeper = None
-            if originals and self._has_hook:
-                guard(self._bindings, originals)
+            if originals and self._bindings.on_access:
+                is_plain = command.builtin and not (self._reactions.owed or self._reactions.follow(command.effects))
+                guard(self._bindings, originals, is_plain and self.rules.sees_earlier_changes)
             self.verdicts.note_own_change()
-
-    @property
-    def _has_hook(self) -> bool:
-        """Whether `on_access` may run again after a write, and undo it."""
-        return self._bindings.on_access is not None and self.rules.sees_earlier_changes
 
     def _result_of_call(self, target: Steerable, command: Command, pieces: int | None) -> Result:
         declared = target.spec.commands[command.name].params.values()

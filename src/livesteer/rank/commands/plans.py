@@ -176,7 +176,7 @@ class Plans:
     def _assign(self, values: list[float]) -> None:
         for plan, value in zip(self.running.values(), values, strict=True):
             if isinstance(target := self._targets[plan.place[0]], Parameters):
-                target[plan.place[1]] = value
+                target.force(plan.place[1], value)
 
     def _note_reading(self, are_apart: bool, unsettled: set[int]) -> None:
         self.are_apart, self.unsettled = are_apart, unsettled

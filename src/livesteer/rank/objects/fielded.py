@@ -459,6 +459,8 @@ class Fielded(Steerable):
         values = self._read(field)
         if bindings.keeper and not announced:
             bindings.keeper.keep_rows(self, field, values, rows)
+        elif bindings.on_access and not announced and (bindings.handling or bindings.doubts is not None):
+            bindings.guard_edit(self, field, values, rows)
         if isinstance(values, Remote):
             bindings.forget()  # What has been fetched of other fields may be of the same cells.
         else:

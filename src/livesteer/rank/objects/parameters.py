@@ -63,9 +63,10 @@ class Parameters(Steerable):
         if (bindings := self._publisher.bindings).handling:
             bindings.edited.add(label := f"{self.spec.name}.{name}")
             bindings.unheard.add(label)
+            bindings.replaced.setdefault(label, self.values[name])
             if bindings.keeper:
                 bindings.keeper.keep_value(self, name)
-        elif bindings.is_updating and bindings.unheard and f"{self.spec.name}.{name}" in bindings.unheard:
+        elif bindings.is_updating and (bindings.unheard or bindings.replaced) and self._would_undo(name, value):
             return  # An `on_access` that mirrors the solver's variables must not undo a command.
         if name in self._unlike:
             self._doubts += bool(bindings.handling and self._unlike[name])
@@ -83,6 +84,11 @@ class Parameters(Steerable):
         if is_own and (name in self._array_names or value != self.values[name]):
             bindings.voter.assigned = True
         self._store(name, value)
+
+    def force(self, name: str, value: float) -> None:
+        """Assign a series' value with no command. `on_access` can't undo that either."""
+        self[name] = value
+        self._publisher.bindings.unheard.add(f"{self.spec.name}.{name}")
 
     def refuse_sets(self) -> None:
         """Clients can then only look at the values."""
@@ -157,6 +163,15 @@ class Parameters(Steerable):
         if self._digest is None:
             self._digest = sum(self.digests().values()) + self._doubts
         return self._digest
+
+    def _would_undo(self, name: str, value: Any) -> bool:
+        """For `on_access`. A reaction may or may not have handed a command's value to the solver."""
+        bindings, label = self._publisher.bindings, f"{self.spec.name}.{name}"
+        is_former = label in bindings.replaced and np.array_equal(value, bindings.replaced[label])
+        if is_former or label in bindings.unheard:
+            return True
+        bindings.replaced.pop(label, None)
+        return False
 
     def _store(self, name: str, value: Any) -> None:
         self.values[name] = value
