@@ -200,7 +200,8 @@ class Bindings:
     def __exit__(self, *_: object) -> None:
         self.holding -= 1
         if not self.holding and (self.answers or self.writable):
-            self.forget()
+            self.answers.clear()
+            self.writable.clear()
 
     def forget(self, stale: Stale = Stale.NOTHING) -> None:
         if self.answers or self.writable:
@@ -216,7 +217,9 @@ class Bindings:
 
     def note_solvers_turn(self) -> None:
         """The solver's own loop has had control, or is about to."""
-        self.forget(_TABLES)
+        self.stale = _TABLES
+        if self.answers or self.writable:  # Every step comes here, and a call would cost more than all the rest.
+            self.forget()
         if self.unheard or self.replaced or self.held:
             self.unheard, self.replaced, self.held, self.watched = set(), {}, {}, None
 

@@ -530,7 +530,9 @@ class Boundary:
         situation.frontier = self._voter.ballot.frontier
         situation.cancelling = situation.unfinished > 1 and self._ledger.holds_cancellation(situation.frontier)
         situation.firing = self._rhythm.command_steps > 1 and self._ledger.holds_firing(situation.frontier)
-        situation.asked, situation.now_s = self._voter.asked, self.accounts.now_s
+        situation.asked = self._voter.asked
+        if situation.asked:
+            situation.now_s = self.accounts.now_s
         situation.unframed_commands = self._commands.changes != self.presenter.changes_shown
         return situation
 
