@@ -84,3 +84,25 @@ def test_a_failed_handlers_edit_is_not_kept_for_that():
     host = np.zeros((2, 4, 4))
     ranks = Ranks(declare)
     assert ranks.apply(ranks.command("fail")).fate == "failed" and not host.any()
+
+
+@pytest.mark.parametrize("dry_step", [None, 1, 2])
+def test_a_hook_that_refills_only_some_cells_undoes_no_write(dry_step):
+    """Only the left patch is wet. A write that outlasts the hook in the other says nothing of it."""
+
+    def declare(steering, rank):
+        steering.on_access(lambda: np.copyto(host[0], wet))
+        steerings.append(steering)
+        return declared(steering, lambda: host)
+
+    host, wet, steerings = np.zeros((2, 4, 4)), np.zeros((4, 4)), []
+    ranks = Ranks(declare)
+    bindings = steerings[0]._publisher.bindings
+    if dry_step:
+        ranks.apply(write("add", "bed", 1.0, (4, 0, 8, 4)))
+    if dry_step == 1:
+        bindings.update_objects()
+        bindings.note_solvers_turn()
+    ranks.apply(write("add", "bed", 2.0, WHOLE))
+    bindings.update_objects()  # Showing the step would.
+    assert host[:, 0, 0].tolist() == [2, 3 if dry_step else 2]

@@ -173,7 +173,7 @@ class Bindings:
         self.replaced: dict[str, Any] = {}  # Their former values, until `on_access` has assigned any other.
         # By object and field: what keeps `on_access` from undoing this boundary's writes (commands/written.py).
         self.held: dict[Hashable, Callable[[], AbstractContextManager[None]]] = {}
-        self.watched: Any = None  # With some writes here, the hook runs before the next command, to see what it does.
+        self.watched: Any = None  # The `Originals` of what commands have written since the hook last ran.
         self.guard_edit: Callable[..., None] = lambda *_: None  # It hears of a command's edit that has no `keeper`.
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.

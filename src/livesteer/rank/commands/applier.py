@@ -248,9 +248,10 @@ class Applier:
         if not (self._bindings.stale and rules.sees_earlier_changes) or self._reactions.owed:
             return
         needs_values = not command.builtin or "program" in command.args or self._reactions.follow(command.effects)
-        if needs_values or self._bindings.watched:
+        is_set = isinstance(self.targets.get(command.key), Parameters)
+        if needs_values or (is_set and self._bindings.watched):  # A set may have the hook choose another array.
             self._bindings.update_objects(Stale.VALUES)
-        elif not isinstance(self.targets.get(command.key), Parameters):
+        elif not is_set:
             self._bindings.update_objects(Stale.TABLES)
 
     def update_tables(self) -> None:
@@ -674,7 +675,7 @@ class Applier:
                 staged = self._stage(target, command, arguments)
             if staged.writes and isinstance(target, Fielded):
                 field = command.args["field"]
-                if self._bindings.on_access and target.refilled.get(field, True) and not target.has_remote:
+                if self._bindings.on_access and not target.has_remote:
                     originals = originals or Originals()
                 if originals:
                     originals.keep_cells(target, field, target.array(field), staged.rows, staged.blocks())
@@ -689,8 +690,7 @@ class Applier:
         finally:
             self._bindings.keeper = None
             if originals and self._bindings.on_access:
-                is_plain = command.builtin and not (self._reactions.owed or self._reactions.follow(command.effects))
-                guard(self._bindings, originals, is_plain and self.rules.sees_earlier_changes)
+                guard(self._bindings, originals)
             self.verdicts.note_own_change()
 
     def _result_of_call(self, target: Steerable, command: Command, pieces: int | None) -> Result:

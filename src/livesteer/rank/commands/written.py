@@ -1,10 +1,10 @@
 """Keeps `on_access` from undoing a command's write of the same boundary.
 
-The hook may refill a writable field from a copy that the solver updates only after the step. So its first call after a
-field's first change is watched. If it undoes that change, the cells are put back, and from then on the field is held as
-it is through the hook's further calls in any boundary that has written to it.
+The hook may refill a writable field from a copy that the solver updates only after the step. So its first call after
+each change is watched. If it undoes that change, the cells are put back, and from then on the field is held as it is
+through the hook's further calls in any boundary that has written to it.
 
-A change that outlasts the hook shows it to be harmless only if none of the solver's code can have handed it over.
+A change that outlasts the hook proves nothing. It may have reached the solver, or lie in cells that are not refilled.
 """
 
 from __future__ import annotations
@@ -22,51 +22,45 @@ from livesteer.rank.commands.undo import Copies, Originals, copy_cells, differs
 from livesteer.rank.objects.objects import Fielded
 
 
-class _Watched(Originals):
-    """What commands have overwritten since the hook last ran. It doesn't run between those of old formats."""
-
-    is_plain = True  # False if a handler or a reaction has had a part in that.
-
-
 def guard_edit(bindings: Bindings, owner: Fielded, field: str, values: Any, rows: Any) -> None:
     """Call it before an edit for which nothing is kept, such as a reaction's."""
-    if owner.refilled.get(field, True) and not owner.has_remote:
+    if not owner.has_remote:
         (originals := Originals()).keep_rows(owner, field, values, rows)
-        guard(bindings, originals, is_plain=False)
+        guard(bindings, originals)
 
 
-def guard(bindings: Bindings, originals: Originals, is_plain: bool) -> None:
+def guard(bindings: Bindings, originals: Originals) -> None:
     """Call it once a command has written, with what it has overwritten."""
     is_watched = False
     for owner, field in dict.fromkeys([(it.field.owner, it.field.name) for it in originals.writes]):
-        if owner.refilled.get(field):
+        if field in owner.refilled:
             bindings.held[owner, field] = partial(_holding, owner, field)
-        elif field not in owner.refilled and not owner.has_remote:
-            is_watched, bindings.watched = True, bindings.watched or _Watched()
+        elif not owner.has_remote:
+            is_watched, bindings.watched = True, bindings.watched or Originals()
             bindings.held[owner, field] = partial(_watching, bindings, owner, field, bindings.watched)
     if is_watched:
         bindings.watched.extend(originals)
-        bindings.watched.is_plain &= is_plain
 
 
 @contextmanager
-def _watching(bindings: Bindings, owner: Fielded, field: str, originals: _Watched) -> Iterator[None]:
-    """Learns whether the hook refills the field, if the command has changed it and no regrid has moved its cells."""
-    writes = [it for it in originals.writes if (it.field.owner, it.field.name) == (owner, field) and originals.stand()]
-    writes = [it for it in writes if _has_rows(owner.array(field), it.rows)]
-    written = [copy_cells(owner.array(field), [block for block, _ in it.before]) for it in writes]
-    changed = [it for it in writes if _has_changed(owner, field, it.before)]
+def _watching(bindings: Bindings, owner: Fielded, field: str, originals: Originals) -> Iterator[None]:
+    """Learns whether the hook refills the field, unless a regrid has moved its cells."""
+    writes = [it for it in originals.writes if (it.field.owner, it.field.name) == (owner, field)]
+    values = owner.array(field) if originals.stand() else None
+    writes = [it for it in writes if values is not None and _has_rows(values, it.rows)]
+    written = [copy_cells(values, [block for block, _ in it.before]) for it in writes]
     yield
     del bindings.held[owner, field]
-    if not (changed and originals.stand() and all([_has_rows(owner.array(field), it.rows) for it in writes])):
+    if not (writes and originals.stand()):
         return
-    if any([not _has_changed(owner, field, it.before) for it in changed]):
-        owner.refilled[field] = True
+    values = owner.array(field)
+    if not all([_has_rows(values, it.rows) for it in writes]):
+        return
+    if any([_is_undone(values, it.before, copies) for it, copies in zip(writes, written, strict=True)]):
+        owner.refilled.add(field)
         for write, copies in zip(writes, written, strict=True):
             restore_cells(owner.edit(field, write.rows, announced=True), copies)
         bindings.held[owner, field] = partial(_holding, owner, field)
-    elif originals.is_plain and not any([_has_changed(owner, field, it) for it in written]):
-        owner.refilled[field] = False
 
 
 @contextmanager
@@ -89,6 +83,13 @@ def _has_rows(values: Any, rows: np.ndarray) -> bool:
     return not isinstance(values, list) or all([values[it] is not None for it in rows.tolist()])
 
 
-def _has_changed(owner: Fielded, field: str, copies: Copies) -> bool:
-    values = owner.array(field)
-    return any([differs(block.read(values), cells) for block, cells in copies])
+def _is_undone(values: Any, before: Copies, written: Copies) -> bool:
+    """Whether some of the written cells have changed since, and all of those have their former values."""
+    has_changed = False
+    for (block, former), (_, cells) in zip(before, written, strict=True):
+        now, bits = block.read(values), f"u{cells.itemsize}"
+        if (changed := now.view(bits) != cells.view(bits)).any():
+            if differs(now[changed], former[changed]):
+                return False
+            has_changed = True
+    return has_changed

@@ -86,7 +86,7 @@ class Fielded(Steerable):
         self.static_values: dict[str, Any] = {}  # Where each static field was when it was last read.
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self._copied: set[str] = set()  # The fields whose functions fill one buffer.
-        self.refilled: dict[str, bool] = {}  # Whether `on_access` has undone a write to each field that has had one.
+        self.refilled: set[str] = set()  # The fields in which `on_access` has undone a write.
         self._has_rows = False
         self.tables_set = 0  # How often its table has been set, other than by `on_access`.
         self.has_remote = False  # True once any field has been a `Remote`.
