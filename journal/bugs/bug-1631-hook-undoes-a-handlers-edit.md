@@ -8,7 +8,7 @@ The fault trial of a solver that ends its steps in one call found it, in 2 runs 
 
 **Fix.** One guard covers every command. It uses the cells that are already kept for undoing, and watches the hook's next call, which comes before any further command. If that restores the former values, the written ones are put back, and the field is held from then on.
 
-**What failed, and what is left.** Holding every edited field through the hook was considered. It would copy one array's rows into another wherever the hook chooses the array by a parameter. A *reaction's* own edit of such a field is still not guarded, since nothing keeps its former values.
+**What failed, and what is left.** Holding every edited field through the hook was considered. It would copy one array's rows into another wherever the hook chooses the array by a parameter. Bugs [2220](bug-2220-on-access-undoes-other-changes.md) and [2224](bug-2224-hook-that-refills-some-cells.md) were left, and have since been fixed.
 
 **Test.** `tests/rank/boundary/test_refills.py`, and the trial in `tests/faults/test_abacus.py`.
 
