@@ -13,6 +13,7 @@ from livesteer.bmi import checkpoints
 from livesteer.launch.branching import _copy
 
 MASK = np.eye(4, dtype=bool)
+SWAPPED = np.dtype(float).newbyteorder()
 
 
 @pytest.fixture
@@ -40,6 +41,9 @@ WHOLES = {
     "by columns": lambda: np.asfortranarray(cells()),
     "masked": lambda: np.ma.array(cells(), mask=MASK, fill_value=-9, hard_mask=True),
     "masked owner": lambda: np.ma.array(cells(), mask=MASK).copy(),
+    "swapped": lambda: cells().astype(SWAPPED),
+    "swapped by columns": lambda: cells().astype(SWAPPED, order="F"),
+    "swapped and masked": lambda: np.ma.array(cells().astype(SWAPPED), mask=MASK),
     "with no mask": lambda: np.ma.array(cells()),
     "in a bytearray": lambda: np.frombuffer(bytearray(cells().tobytes())).reshape(4, 4),
     "in an array": lambda: np.frombuffer(array("d", range(16))).reshape(4, 4),
@@ -83,6 +87,26 @@ def test_tables_and_arrays_of_objects_are_saved(save, load):
     names = np.array([["a", 1], ["b", None]], object)
     loaded = load(save(table=table, level=table["level"], names=names, first=names[0]))
     assert loaded.table.equals(table) and loaded.first.tolist() == ["a", 1]
+
+
+@pytest.mark.parametrize("dtype", [float, SWAPPED])
+def test_a_file_that_is_mapped_for_reading_is_saved_with_its_views(save, load, tmp_path, dtype):
+    np.save(tmp_path / "rain.npy", cells().astype(dtype))
+    rain = np.load(tmp_path / "rain.npy", mmap_mode="r")
+    loaded = load(save(rain=rain, today=rain[1], plain=np.asarray(rain[2])))
+    assert (loaded.rain.sum(), loaded.today.tolist(), loaded.plain.tolist()) == (120, [4, 5, 6, 7], [8, 9, 10, 11])
+
+
+@pytest.mark.parametrize("written", ["table", "before"])
+def test_a_lazy_copy_of_a_table_parts_from_it_as_it_would_have(save, load, written):
+    import pandas
+
+    table, lone = pandas.DataFrame({"level": [1.0, 2.0]}), pandas.Series([5.0])
+    model = SimpleNamespace(table=table, before=table["level"], lone=lone, view=lone.to_numpy())
+    loaded = load(save(**vars(load(save(**vars(model))))))
+    for it in (model, loaded):
+        getattr(it, written).iloc[0] = it.lone.iloc[0] = 100
+    assert repr(loaded) == repr(model)
 
 
 @pytest.mark.skipif(os.geteuid(), reason="only root can give a file to another user")

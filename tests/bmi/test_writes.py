@@ -74,6 +74,32 @@ def test_a_model_with_no_setter_by_indices_keeps_what_lies_under_its_marks():
     assert held[-1] == 12
 
 
+@pytest.mark.parametrize(
+    "has_pointer", [True, pytest.param(False, marks=unmet("bug 2283: nothing shows that get_value has no marks"))]
+)
+def test_a_write_reaches_what_only_set_value_updates(has_pointer):
+    held, squares = DEPTHS.copy(), DEPTHS**2
+    model = with_inputs({"depth": held}, **({"value_ptr": lambda _: held.reshape(3, 4)} if has_pointer else {}))
+    model.set_value = lambda _, new: (np.copyto(held, new), np.copyto(squares, new**2))
+    model.set_value_at_indices = lambda _, indices, new: held.put(indices, new)
+    assert commanded(model).run("add", field="depth", value=100, region=WEST).fate == "applied"
+    assert (held[0], squares[0]) == (101, 101**2)
+
+
+@pytest.mark.parametrize("pointer", ["own", "copy", "unimplemented"])
+def test_a_pointer_that_does_not_rule_marks_out_leaves_them_unsent(pointer):
+    def shown(*_):
+        return np.append(held[:-1], -9999)
+
+    held = DEPTHS.copy()
+    pointers = {"own": lambda _: held, "copy": shown, "unimplemented": unimplemented}
+    model = with_inputs({"depth": held}, value=shown, value_ptr=pointers[pointer])
+    model.set_value = lambda _, new: np.copyto(held, new)
+    model.set_value_at_indices = lambda _, indices, new: held.put(indices, new)
+    assert commanded(model).run("add", field="depth", value=100, region=WEST).fate == "applied"
+    assert (held[0], held[-1]) == (101, 12)
+
+
 def unimplemented(*_):
     raise NotImplementedError
 

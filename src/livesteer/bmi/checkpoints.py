@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import pickle
 import secrets
+import sys
 from array import array
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
@@ -15,6 +16,7 @@ from livesteer.model import provenance
 from livesteer.model.errors import UsageError
 
 byte_bounds = getattr(np.lib, "array_utils", np).byte_bounds  # NumPy 2 has moved it.
+_sharers: list[Any] = []  # While one of these lives, pandas copies its table's values before it writes to them.
 
 
 class Saved(NamedTuple):
@@ -36,8 +38,12 @@ class _Pickler(pickle.Pickler):
         return "model" if it is self._kind else None
 
     def reducer_override(self, it: Any) -> Any:
-        if not isinstance(it, np.ndarray) or id(it) in self._copied:
+        if not isinstance(it, np.ndarray):
+            if _is_lazy_copy(it):
+                return *it.__reduce_ex__(pickle.DEFAULT_PROTOCOL)[:3], None, None, _load_lazy_copy
             return NotImplemented
+        if id(it) in self._copied:
+            return _by_value(it)
         if type(it) is np.ma.MaskedArray:
             return _masked, (it.view(np.ndarray), vars(it))
         if type(it) is np.ndarray and (block := self._block_of(it)) is not it:
@@ -46,15 +52,18 @@ class _Pickler(pickle.Pickler):
             )
             return _view, (block, it.shape, it.dtype, offset, it.strides)
         self._copied[id(it)] = it
-        return NotImplemented
+        return _by_value(it)
 
     def check_copies(self) -> None:
-        """Raises if two arrays share memory in a way that could not be kept, as through another library's objects."""
+        """Raises if two arrays share memory in a way that could not be kept, as through another library's objects.
+
+        Two that are both read-only, such as parts of a mapped file, stay equal even as copies.
+        """
         reaching: list[np.ndarray] = []
         for it in sorted(self._copied.values(), key=byte_bounds):
             reaching = [other for other in reaching if byte_bounds(other)[1] > byte_bounds(it)[0]]
             for other in reaching:
-                if np.shares_memory(it, other):
+                if (it.flags.writeable or other.flags.writeable) and np.shares_memory(it, other):
                     names = " and ".join([f"{type(one).__name__}{one.shape}" for one in (other, it)])
                     raise UsageError(f"its arrays {names} share memory, and would be separate once loaded")
             reaching.append(it)
@@ -79,6 +88,27 @@ class _Unpickler(pickle.Unpickler):
 
     def persistent_load(self, pid: Any) -> type:
         return self._kind
+
+
+def _by_value(it: np.ndarray) -> Any:
+    """NumPy loads an array in the machine's byte order, in which the views of a swapped one would misread it."""
+    if it.dtype.isnative:
+        return NotImplemented
+    return np.ndarray.astype, (np.ndarray.astype(it, it.dtype.newbyteorder("=")), it.dtype)
+
+
+def _is_lazy_copy(it: Any) -> bool:
+    """Whether it is a pandas table or series that shares its values with another only until either is written to."""
+    pandas = sys.modules.get("pandas")
+    if not (pandas and isinstance(it, pandas.DataFrame | pandas.Series)):
+        return False
+    return any([hasattr(block, "refs") and block.refs.has_reference() for block in it._mgr.blocks])
+
+
+def _load_lazy_copy(table: Any, state: Any) -> None:
+    """The pickle keeps the shared memory, but not pandas' count of those that share it."""
+    table.__setstate__(state)
+    _sharers.append(table.copy(deep=False))
 
 
 def _masked(data: np.ndarray, attributes: dict[str, Any]) -> np.ma.MaskedArray:

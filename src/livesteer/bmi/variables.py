@@ -138,9 +138,10 @@ class Variable:
         """Send only the cells that differ from `own`, since `get_value` may show a mark in place of what others hold.
 
         False if the model can't take them so. Many have a `set_value_at_indices` that does nothing, or only raises.
+        It is also False if there are no marks, since `set_value` often does more, such as checking the values.
         """
         may_send_part = self.grid is not None and _rules(self._steering).sends_changed_cells
-        if not (may_send_part and hasattr(self._model, "set_value_at_indices")):
+        if not (may_send_part and hasattr(self._model, "set_value_at_indices")) or self._holds(asked):
             return False
         if self._changed_at != self._steering.step:
             self._is_changed, self._changed_at = np.zeros(len(values), bool), self._steering.step
@@ -152,6 +153,13 @@ class Variable:
         if len(changes(asked, now := np.ma.getdata(self._ask()))):
             return True
         return np.allclose(now[indices], values[indices], rtol=_ROUNDING, atol=0, equal_nan=True)
+
+    def _holds(self, shown: np.ndarray) -> bool:
+        """Whether `get_value_ptr` gives the model's own memory, and that has just these values."""
+        with suppress(Exception):
+            held, again = [np.asarray(self._model.get_value_ptr(self.name)) for _ in range(2)]
+            return np.may_share_memory(held, again) and np.array_equal(held.ravel(), shown, equal_nan=True)
+        return False
 
     def as_value(self) -> Any:
         values = self.get()

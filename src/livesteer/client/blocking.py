@@ -56,16 +56,19 @@ class Worker:
         self._thread.start()
         self._stop = weakref.finalize(self, _stop_loop, self._loop, self._pid)
         self._stop.atexit = False
+        self._parked_by: int | None = None  # the thread that is ending the process
         _workers.add(self)
 
     @property
     def running(self) -> bool:
-        return self._stop.alive and os.getpid() == self._pid
+        return self._stop.alive and os.getpid() == self._pid and self._parked_by != threading.get_ident()
 
     def call(self, function: Callable[..., Any], /, *args: Any, **named: Any) -> Any:
         """Call a function in the loop's thread, and wait for its result, awaiting it there if need be."""
         if os.getpid() != self._pid:
             raise UsageError("this connection belongs to the parent process; connect again after a fork")
+        if self._parked_by == threading.get_ident():
+            raise Unavailable("this connection has been closed, since Python is exiting")
         results: SimpleQueue[asyncio.Future[Any]] = SimpleQueue()
         tasks: list[asyncio.Future[Any]] = []
 
@@ -117,16 +120,24 @@ class Worker:
         self._thread.join()
 
     def park(self) -> None:
-        """Hold the thread for good. uvloop crashes the process if an event wakes it once Python has been finalised."""
+        """Hold the thread for good. uvloop crashes the process if an event wakes it once Python has been finalised.
+
+        The caller's later calls are refused. Those of daemon threads wait, so that they print no errors.
+        """
         is_parked = threading.Event()
 
         def hold() -> None:
             is_parked.set()
             threading.Event().wait()
 
-        if self.running and self._stop.detach():
+        if not self.running:  # In a forked child, the lock may be held for good.
+            return
+        with self._lock:
+            if not self._stop.alive:
+                return
+            self._parked_by = threading.get_ident()
             self._loop.call_soon_threadsafe(hold)
-            is_parked.wait(_CANCEL_S)
+        is_parked.wait(_CANCEL_S)
 
 
 class _AfterExitHandlers:
