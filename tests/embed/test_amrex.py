@@ -324,6 +324,15 @@ def test_a_window_that_moves_at_every_step_is_steered_in_its_own_frame(programs,
         cluster.wait_simulation()
 
 
+@pytest.mark.parametrize(("log_format", "pieces"), [(6, 0), (7, 1)])
+def test_only_a_new_refinement_is_placed_in_the_windows_frame(programs, start_cluster, tmp_path, log_format, pieces):
+    inputs = "move_int=1", "rides=1", "amr.regrid_int=1000000", f"log_format={log_format}"
+    _, client = held(programs, start_cluster, tmp_path, *inputs)
+    with client:
+        pause_at_multiple(client, 16)  # The window has now left the first domain.
+        assert client["amr"].refine(region=(0, 0, 0.25, 0.25)).wait().pieces == pieces
+
+
 def test_a_loop_that_goes_past_the_end_that_it_has_declared_is_not_cut_short(programs, tmp_path):
     done = attempt([*programs.habits, "end=0.0625", "steps=20", "save_at=15"], tmp_path, LIVESTEER_CHECK="1")
     assert not done.returncode and "the solver goes on without it" in done.stderr, done.stderr

@@ -3,6 +3,13 @@
 // It takes `steps` steps, and goes on while there is a file named "hold". Each step adds a line to the file "trace".
 #include <AMReX_LevelBld.H>
 #include <AMReX_PhysBCFunct.H>
+#include <AMReX_ParmParse.H>
+#include <livesteer.h>
+
+// With `log_format=6`, the adaptor takes every command for one that release 0.3.0 has logged.
+inline int stated_log_format(int* format) { return amrex::ParmParse().query("log_format", *format) ? 0 : livesteer_log_format(format); }
+#undef livesteer_log_format
+#define livesteer_log_format stated_log_format
 #include <livesteer_amrex.H>
 
 #include <filesystem>
@@ -45,11 +52,14 @@ struct Level : AmrLevel {
         return dt;
     }
     void move() {
-        Geometry moved = parent->Geom(0);
-        RealBox domain = moved.ProbDomain();
-        domain.setLo(0, domain.lo(0) + moved.CellSize(0)), domain.setHi(0, domain.hi(0) + moved.CellSize(0));
-        moved.ProbDomain(domain);
-        parent->SetGeometry(0, moved);
+        RealBox domain = parent->Geom(0).ProbDomain();
+        const Real by = parent->Geom(0).CellSize(0);
+        domain.setLo(0, domain.lo(0) + by), domain.setHi(0, domain.hi(0) + by);
+        for (int level = 0; level <= parent->maxLevel(); level++) {
+            Geometry moved = parent->Geom(level);
+            moved.ProbDomain(domain);
+            parent->SetGeometry(level, moved);
+        }
     }
 
     void computeInitialDt(int, int, Vector<int>&, const Vector<IntVect>&, Vector<Real>& dt, Real) override { dt.assign(dt.size(), 0.01); }

@@ -209,6 +209,7 @@ private:
     std::function<void(const std::string& field)> fill_ghosts_;  // An Amr code's, for those that lie outside each level.
     std::future<void> written_;  // It is valid while the checkpoint `unlisted_` is being written in the background.
     std::string unlisted_;
+    bool is_region_in_frame_ = true;  // Of the `refine` that was last checked. Release 0.3.0 took its region for true places.
     bool regrids_ = true, has_moved_ = false, is_stopping_ = false, is_closed_ = false, is_save_awaited_ = false;
 
     // This has an effect only if the solver has defined LIVESTEER_CHECK_ERRORS.
@@ -442,7 +443,7 @@ private:
         must(livesteer_get_int32(LIVESTEER_ARGUMENTS, "steps", &it.steps_left));
         for (int axis = 0, axes = int(count) / 2; axis < DIM; axis++) {
             const double low = mesh_.Geom(0).ProbLo(axis), high = mesh_.Geom(0).ProbHi(axis);
-            const double shift = low - domain_[axis];  // It is 0 unless there is a `window_frame`.
+            const double shift = is_region_in_frame_ ? low - domain_[axis] : 0;  // It is 0 unless there is a `window_frame`.
             it.bounds[axis] = axis < axes ? std::clamp(given[axis] + shift, low, high) : low;
             it.bounds[DIM + axis] = axis < axes ? std::clamp(given[axes + axis] + shift, low, high) : high;
         }
@@ -460,7 +461,8 @@ private:
         return (amrex::Box(lo, hi) + geometry.Domain().smallEnd()) & geometry.Domain();
     }
 
-    int64_t check_refinement() const {
+    int64_t check_refinement() {
+        is_region_in_frame_ = is_logged_since_0_4();
         if (!regrids_ && is_logged_since_0_4())
             return livesteer_fail("this run's grids don't follow tags; that needs a positive amr.regrid_int, and no amr.regrid_file");
         const Refinement it = requested();
