@@ -11,6 +11,7 @@ from numpy.lib.stride_tricks import as_strided
 from livesteer import UsageError
 from livesteer.bmi import checkpoints
 from livesteer.launch.branching import _copy
+from tests.support import unmet
 
 MASK = np.eye(4, dtype=bool)
 SWAPPED = np.dtype(float).newbyteorder()
@@ -87,6 +88,12 @@ def test_tables_and_arrays_of_objects_are_saved(save, load):
     names = np.array([["a", 1], ["b", None]], object)
     loaded = load(save(table=table, level=table["level"], names=names, first=names[0]))
     assert loaded.table.equals(table) and loaded.first.tolist() == ["a", 1]
+
+
+@unmet("bug 2280: NumPy swaps the array as it loads it, and the view is not told")
+def test_a_view_of_a_swapped_array_that_an_earlier_release_saved_is_read_rightly(save, load, monkeypatch):
+    monkeypatch.setattr(checkpoints, "_by_value", lambda _: NotImplemented)  # as in release 0.3.0
+    assert load(save(row=cells().astype(SWAPPED)[1])).row.tolist() == [4, 5, 6, 7]
 
 
 @pytest.mark.parametrize("dtype", [float, SWAPPED])
