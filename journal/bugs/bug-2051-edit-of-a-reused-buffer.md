@@ -16,4 +16,4 @@ A model listed it, from what [bug 1268](bug-1268-reactions-edit-misses-the-sette
 **Test.** `test_a_reaction_that_edits_a_reused_buffer_fails_its_command`, in `tests/races/test_reactions_edits.py`, failed before.
 
 **Cost.** Such a reaction took 38 µs on 1,000 cells, and takes 63. On two million it took 0.8 ms, and takes 7.7. My first version took 31 ms there, since it read all edited cells back; the first now nearly always settles it. A step without such an edit pays nothing.
-A sound reaction that changes the buffer, and leaves all those cells of the field as they were, is now `failed` too. It leaves the same bytes as one that has lost its edit. `editing` has no such doubt.
+A sound reaction that changes the buffer, and leaves all those cells of the field as they were, is now `failed` too. It leaves the same bytes as one that has lost its edit. `editing` has no such doubt. At first this also [failed reactions on the solver's own array](bug-2320-sound-reaction-is-failed.md).

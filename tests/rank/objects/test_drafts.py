@@ -10,6 +10,7 @@ import pytest
 from livesteer import Field, UsageError
 from livesteer.model.entries import FORMAT
 from tests.commands.ranks import Ranks
+from tests.support import unmet
 
 
 def run(*moves, rules=FORMAT):
@@ -345,15 +346,24 @@ def test_a_reaction_that_edits_the_solvers_own_array_calls_no_setter():
     assert react("own", spoil_the_setter, edit) == [5, 6, 5]
 
 
+def fill_and_halve(target, q):
+    q["age"] = GETTERS["refilled"](q) / 2
+
+
 def test_a_reaction_that_fills_the_buffer_itself_is_not_overruled():
-    """If it ends with the old values, it looks like one that has lost its edit, so only its values are assured."""
-
-    def fill_and_halve(target, q):
-        q["age"] = GETTERS["refilled"](q) / 2
-
     assert react("refilled", announce, double, double, fill_and_halve) == [10, 10, 10]
     assert react("refilled", announce, double, fill_and_halve, fate="failed") == [5, 5, 5]
     assert react("refilled", announce, double, fill_and_halve, rules=6) == [5, 5, 5]
+
+
+@unmet("bug 2320: it leaves the same bytes as a reaction that has lost its edit")
+def test_nor_is_it_failed_if_it_ends_with_the_old_values():
+    assert react("refilled", announce, double, fill_and_halve) == [5, 5, 5]
+
+
+def test_a_reaction_may_edit_the_solvers_own_array_and_clamp_it_into_a_new_one():
+    """So does evaporation where all cells are dry."""
+    assert react("own", edit, clamp) == [5, 5, 5]
 
 
 def test_an_edit_of_a_reused_buffer_fails_its_command_from_format_7():

@@ -522,7 +522,7 @@ class Fielded(Steerable):
             now = self._read(field)
         except UsageError as error:
             return str(error)
-        if getattr(now, "shape", None) != given.shape:
+        if not (isinstance(now, DeviceArrays) and now.has_memory_of(given)):  # The solver has replaced its own array.
             return ""
         has_arrived = any(len(changes(before[it], now.take(it.tobytes()))) for it in (edited[:1], edited))
         return "" if has_arrived else str(self.misfit(field, _UNSTORED))

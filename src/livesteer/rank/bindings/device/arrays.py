@@ -106,6 +106,9 @@ class DeviceArrays(Remote):
         values = self._read_all()
         return np.concatenate(values, axis=None) if self.is_listed else values.flatten()
 
+    def has_memory_of(self, other: DeviceArrays) -> bool:
+        return self._addresses() == other._addresses()
+
     def wraps_same_arrays(self, other: DeviceArrays) -> bool:
         return self.shape == other.shape and all(map(operator.is_, self._arrays, other._arrays))
 
