@@ -10,3 +10,5 @@
 So the system is unchanged, and the limit was wrong. An acked command can reach the nodes just after the ranks have cast that step's ballot.
 
 The test now counts the same five steps from the first ballot that the command can catch, allows it one step to get there, and runs three seeds. It passed on all 16. A first try counted from the step at which the agents had the command, and still gave a 6 in two seeds, since the ranks may by then have voted.
+
+That allowed six steps in all. So the old limit is back in the three cases that meet it, and is [an expected failure](bugs/bug-2321-six-steps-at-a-cadence-of-three.md) in the fourth.

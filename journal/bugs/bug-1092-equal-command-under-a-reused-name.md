@@ -14,4 +14,4 @@ A proxy can lose an answer that the gateway has seen delivered, so every gateway
 | Only names that a gateway has issued | A sender can use one of those twice just as well |
 | Guessing from whether the answer was delivered | That was built once, for nameless commands, and was [wrong in five ways](../command-names.md) |
 
-A different command under the name is refused. An equal one gets the first's index and outcome, and the header `Idempotent-Replayed`, so its sender can see that nothing new was logged. `tests/front/test_names.py` shows both. No test of a cure could pass.
+A different command under the name is refused. An equal one gets the first's index and outcome, and the header `Idempotent-Replayed`, so its sender can see that nothing new was logged. `tests/front/test_names.py` shows both. Its test of a cure is expected to fail.

@@ -12,7 +12,7 @@ A longer limit only moves T. The message names the cure, and a `check` avoids bo
 
 **Fix.** Since no rule serves both, the rank no longer chooses. After 60 s it puts the error and the cure in the status and its own log, and goes on waiting. The problem ends when the others come.
 
-**Test.** Both cases of `tests/rank/collectives/test_failures.py` failed before. They replace the tests that required the job's end.
+**Test.** Both cases of `tests/rank/collectives/test_failures.py` failed before. The tests that required the job's end are now expected to fail.
 
 **Cost.** A job whose other ranks do wait in a collective now hangs until its owner or the scheduler ends it. `livesteer status` exits with 3 meanwhile. `livesteer tend` doesn't end a stalled run.
 

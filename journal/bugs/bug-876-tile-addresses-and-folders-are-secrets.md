@@ -11,6 +11,6 @@ State: shown to be impossible
 **Fix.** None for tiles: a request with the address is the same whoever sends it. It shows one layer, expires, and ends with its token, which now holds [through moves and restores](bug-861-revoked-token-comes-back-from-a-copy.md).
 A folder for each role, with only its own keys, would be a new way to deploy, and no cure: all roles run as one user, who can read them all. The folder is made for its owner alone.
 
-**Test.** No fix could pass a test of a cure, so `tests/front/test_gis.py` tests an address's scope, expiry and revocation. The folder has none.
+**Test.** `tests/front/test_gis.py` tests an address's scope, expiry and revocation. Its test of a cure is expected to fail. The folder has none.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ import livesteer.aio
 from livesteer import BadRequest
 from livesteer.front import tokens
 from saltmarsh.steered import CRS
-from tests.support import wait_until
+from tests.support import unmet, wait_until
 from tests.views.fronts import LANES, fetch, in_a_shell, over_http, saltmarsh
 
 HALF_WORLD = 20037508.342789244
@@ -150,6 +150,11 @@ def test_an_address_gives_one_layer_until_it_expires_or_its_token_is_revoked(mar
     assert status_of(url.replace("0/0.png", "1/0.png")) == 400
     tokens.revoke(marsh.folder, "ada")
     wait_until(lambda: status_of(url) == 403)
+
+
+@unmet("bug 876: the address is the only proof that a GIS can give")
+def test_an_address_is_of_no_use_to_a_client_with_no_token(run):
+    assert status_of(run["water"].tiles("depth", (0, 1)).format(z=0, x=0, y=0)) in (401, 403)
 
 
 def test_an_address_opens_nothing_but_its_own_tiles(marsh, run):

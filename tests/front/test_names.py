@@ -19,7 +19,7 @@ import pytest
 from livesteer.front import tokens
 from livesteer.launch import LocalCluster
 from livesteer.log import state
-from tests.support import new_key, wait_until
+from tests.support import new_key, unmet, wait_until
 from tests.support.deployment import deployment
 from tests.support.front.http import ADD, ONE, ask
 
@@ -48,6 +48,13 @@ async def test_a_repeat_that_names_its_run_does_not_apply_in_the_next(served, we
     status, refusal = await ask(web, "POST", ADD, json=ONE, headers={"Idempotency-Key": "a", "Livesteer-Run": "run-0"})
     assert status == 400 and "serves run run-1" in refusal["message"] and not served.gateway.requests
     assert (await ask(web, "POST", ADD, json=ONE, headers={"Idempotency-Key": "a", "Livesteer-Run": "run-1"}))[0] == 200
+
+
+@unmet("bug 1092: it has the same bytes as a repeat")
+async def test_an_equal_command_under_a_name_that_has_been_answered_is_a_new_one(served, web):
+    for _ in range(2):
+        await ask(web, "POST", ADD, json=ONE, headers={"Idempotency-Key": "a"})
+    assert served.gateway.log.head == 2
 
 
 async def test_an_equal_command_under_a_used_name_applies_once_and_is_told_that_it_is_a_repeat(served, web):

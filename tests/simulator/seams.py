@@ -38,6 +38,7 @@ from livesteer.model.cluster import split_address
 from livesteer.past.store import Store
 from livesteer.rank.boundary import lane
 from livesteer.rank.boundary.ballot import Ballot
+from livesteer.rank.commands.pauses import Pauses
 from livesteer.tree.uplink import Uplink
 from livesteer.views import batch
 from livesteer.wire import tree
@@ -152,14 +153,24 @@ class _Logs(logging.Handler):
 @contextlib.contextmanager
 def installed(world: World) -> Iterator[None]:
     def exchange(address: str, messages: list[Any], *args: Any) -> Any:
-        if not (isinstance(messages[-1], tree.CatchUp) and is_in_a_branch_with_an_end()):
+        if not (isinstance(messages[-1], tree.CatchUp) and is_heading_for_an_end()):
             world.note_waiting()
         return ranks.exchange(world.scheduler.running, address, messages, *args)
 
-    def is_in_a_branch_with_an_end() -> bool:
+    def running_rank() -> Any:
         (rank,) = [it for job in world.jobs for it in job.ranks if it.process is world.scheduler.running]
-        return bool(rank.steering._commands._branching.has_end)
+        return rank
 
+    def note_arrival(pauses: Pauses, has_arrived: bool) -> None:
+        if has_arrived:
+            arrived_at[pauses] = running_rank().step
+
+    def is_heading_for_an_end() -> bool:
+        """A branch that has gone on from its end is a live run, and may not wait."""
+        pauses = (rank := running_rank()).steering._commands.pauses
+        return pauses.heading_for is not None or arrived_at.get(pauses) == rank.step
+
+    arrived_at: dict[Pauses, int] = {}
     clocks, logger = _clocks(world), logging.getLogger("livesteer")
     here = [0]  # the core
     patches = [
@@ -188,6 +199,7 @@ def installed(world: World) -> Iterator[None]:
         patch("livesteer.tracks.spill.FREE_BYTES_MIN", 0),
         patch.multiple("livesteer.past.store", FREE_BYTES_MIN=0, SEGMENT_TURNS_MAX=25),
         watch(Store, "__init__", after=lambda store, _: world.scheduler.running.on_death.append(store.close)),
+        watch(Pauses, "reach", after=note_arrival),
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),

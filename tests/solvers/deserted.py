@@ -1,4 +1,7 @@
-"""A handler or a reaction raises on rank 1, while rank 0 stays in it until the file of the first argument exists."""
+"""A handler or a reaction raises on rank 1, while rank 0 stays in it until the file of the first argument exists.
+
+With "barrier", rank 0 waits in a collective instead.
+"""
 
 import itertools
 import os
@@ -18,6 +21,8 @@ steering = livesteer.attach(world := MPI.COMM_WORLD)
 def dredge():
     if world.rank == 1:
         raise ValueError("there is no dredger")
+    if "barrier" in sys.argv:
+        world.Barrier()
     while not os.path.exists(sys.argv[1]):
         time.sleep(0.01)
 

@@ -148,10 +148,13 @@ def test_a_lost_map_is_never_passed_off_as_the_one_before(keeping):
 
 def test_the_oldest_maps_make_way_in_the_store(monkeypatch):
     monkeypatch.setattr(track_store, "STORED_MAX", 6)
+    monkeypatch.setattr(interim, "WAITING_MAX", 3)
     with World(Shape(toy=Sea)) as world:
         user, first = begin(world, keep_every=10)
         world.kill("gateway0")
-        reach(world, first + 100)
+        for step in range(first + 10, first + 101, 10):
+            reach(world, step)
+            assert len({it.name for it in waiting(world) if any(it.iterdir())}) <= 3  # The rest are on the disk.
         world.start("gateway0")
         reach(world, first + 200)
         assert step_of(user, at_step=first + 170) == (first + 170) // 10 * 10
