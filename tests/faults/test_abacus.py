@@ -45,18 +45,18 @@ def test_old_disks_and_overlapping_faults_break_no_promise_at_the_default_budget
 def test_a_solver_with_no_reduction_is_paused_and_resumed(tmp_path):
     def scenario(stage):
         scenarios.pauses(stage, rounds=2)
-        scenarios.resumes(stage, rounds=1)
+        scenarios.resumes(stage, rounds=2)  # The roles outlive only the second.
 
-    assert len(play(tmp_path, scenario, 2, lane="boundary", memory="own", agree=False).attempts) == 2
+    assert len(play(tmp_path, scenario, 2, lane="boundary", memory="own", agree=False).attempts) == 3
 
 
 def test_a_solver_that_ends_its_steps_in_one_call_meets_faults_pauses_and_a_resume(tmp_path):
     def scenario(stage):
         scenarios.storm(stage, faults=10)
         scenarios.pauses(stage, rounds=1)
-        scenarios.resumes(stage, rounds=1)
+        scenarios.resumes(stage, rounds=2)
 
-    assert len(play(tmp_path, scenario, 5, lane="both", one_call=True, step_s=0.06).attempts) == 2
+    assert len(play(tmp_path, scenario, 5, lane="both", one_call=True, step_s=0.06).attempts) == 3
 
 
 def test_a_solver_whose_steps_skip_resumes_from_before_and_after_closing(tmp_path):
