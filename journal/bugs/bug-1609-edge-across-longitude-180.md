@@ -10,6 +10,8 @@ A model found it on a mesh in Fiji, with a levee that pyproj had put from 179.98
 
 **What failed, and what is left.** Taking the short way was considered. But the band from -179 to 179 and the box across the seam have the same four corners, so it would only move the wrong answer.
 
+The first fix also refused a whole turn that rounding had left a little short, which a model noticed.
+
 **Test.** `tests/views/test_layers.py`, on a projected mesh and two in degrees.
 
 **Cost.** None for other regions, whose edges are only measured.

@@ -10,6 +10,8 @@ A model found it with `# Column 1: time (min)` above the headings, so a flood of
 
 The first fix looked only in brackets, and the second finder's script still failed for `Flow in cfs`.
 
+It also took the unit of a title's own figure, as in `Return period (years): 100`, which is now left out.
+
 **Test.** `test_a_unit_in_a_title_counts_for_a_column_that_states_none_and_could_have_it` in `tests/client/test_series_file.py`.
 
 **Cost.** A title that gives another column's unit, of the same kind, refuses the file until the headings state theirs.

@@ -323,6 +323,7 @@ def test_a_line_of_nothing_but_units_is_not_passed_over(tmp_path, text, units):
         ("# Discharge [cfs]\ntime,inflow", ["", "cfs"]),
         ("Inflow hydrograph (cfs)\ntime,inflow", ["", "cfs"]),
         ("# inflow is in cfs, and time in hours.\ntime,inflow", ["hours", "cfs"]),
+        ("# Return period (years): 100\n# Peak (cfs) = 3.5e4\ntime,inflow", ["", ""]),
         ("Flow in cfs\ntime,inflow", ["", "cfs"]),
         ("# Discharge, cubic feet per second\ntime,inflow", ["", "cfs"]),
         ("# Inflow in Cubic Metres per Second\ntime,inflow", ["", "m3/s"]),

@@ -103,6 +103,8 @@ def test_a_wide_polygon_is_taken_as_drawn_unless_its_short_way_meets_a_small_mes
         (mesh((-180, -80, 180, 80), crs="EPSG:4326"), box(west, -50, east, 50)),
         (mesh((-10, -10, 10, 10), crs="EPSG:4326"), box(west, -50, east, 50)),
         (FIJI[0], box(-180, -50, 180, 50)),
+        (mesh((175, -20, 179, -15), crs="EPSG:4326"), box(-180, -50, 180, 50)),
+        (mesh((175, -20, 181, -15), crs="EPSG:4326"), box(-180, -50, 179.99999999999994, 50)),
         (mesh((0, 0, 300, 90), crs="EPSG:3857"), box(10, 10, 290, 80)),
     ]:
         placed = Region.from_wire(params.check(spec, {"region": Param(type="region")}, {"region": wide})["region"])

@@ -16,6 +16,7 @@ _IN = re.compile(rf"(?i)\bin (?:decimal |fractional )?({_FACTOR}[^\s,;]*[^\s,;.)
 # These only look like units: "in year 2100", "in MS Excel" and "in S. Wales".
 _NAMED = re.compile(r"\b(?i:in (year|month|week|day|hour|minute|second) \d)|\bin [A-Z]{1,2}\.? [A-Z][a-z]")
 _IN_WORDS = {"cubic f(?:ee|oo)t": "cfs", "cubic met(?:re|er)s?": "m3/s", "lit(?:re|er)s?": "l/s"}  # per second
+_OF_A_FIGURE = re.compile(r"[(\[][^()\[\]]*[)\]]\s*[:=]\s*[-+.]?\d")  # as in "Return period (years): 100"
 _PLURAL = re.compile(r"(?<=\w)\(s\)")  # as in "gauge(s)"
 _KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))unit(?:s|\(s\))?(?:[ _]of[ _](\w+))?\"?\s*[:=,;|\t]")
 
@@ -62,7 +63,7 @@ def in_titles(titles: list[str], takes: tuple[str, str]) -> tuple[str, str]:
 def _candidates(title: str) -> list[str]:
     for words, unit in _IN_WORDS.items():
         title = re.sub(rf"(?i)\b(?:in )?({_FACTOR}){words} per sec(?:ond)?\b", rf"in \g<1>{unit}", title)
-    title = _NAMED.sub("", _PLURAL.sub("", title))
+    title = _NAMED.sub("", _PLURAL.sub("", _OF_A_FIGURE.sub("", title)))
     return headings.bracketed(title) + _IN.findall(title)
 
 

@@ -52,7 +52,7 @@ def check_edges(courses: list[np.ndarray], turn: float, span: Callable[[], tuple
     """
     edges = np.concatenate([np.column_stack([it[:-1], it[1:]]) for it in courses])
     lengths = np.ptp(edges, axis=1)
-    if not len(edges := edges[(turn / 2 < lengths) & (lengths < turn)]):
+    if not len(edges := edges[(turn / 2 < lengths) & (lengths < turn - _SEAM)]):
         return
     west, east = span()
     for start, end in edges.tolist() if east - west < turn / 2 else ():
