@@ -6,7 +6,7 @@ These lists were in the changelog, which now keeps only what is new and each upg
 
 ### Fixed
 
-[The journal](bugs/README.md) lists every bug, and [the manual](../docs/known-issues.md) those that remain.
+[The journal](bugs/README.md) lists every bug, and [the README](../README.md#known-issues) those that remain.
 
 - **Lost commands:** a damaged, stale or mislaid etcd disk could replace the sound ones, and five members acked on two disks. A damaged, wiped or rolled-back log went
   unnoticed. Resumes could drop, reorder or revive commands, and failed for good where step numbers skip. Closing gave up early, and lost effects.

@@ -37,7 +37,7 @@ These were checked by reading.
 
 ## What stays eased
 
-Another model went through the rest. Each of these is now a [known issue](../docs/known-issues.md). Those that bugs 38, 167, 401, 466, 911, 943, 1030, 1035, 1330, 1522 and 1523 name are left out here.
+Another model went through the rest. Each of these is now a [known issue](../README.md#known-issues). Those that bugs 38, 167, 401, 466, 911, 943, 1030, 1035, 1330, 1522 and 1523 name are left out here.
 
 | Test | The strict form asks | Why it isn't met |
 |---|---|---|
