@@ -2,7 +2,7 @@
 
 State: fixed
 
-A model found it beside [bug 2220](bug-2220-on-access-undoes-a-handlers-edit.md), and the same fix had caused it. The hook mirrors the solver's variable into a parameter, and the solver reads the parameter after the step. With any reaction to `"applied"`, a `set` to 5 was `applied`, and the value stayed 0. Release 0.3.0 kept it.
+A model found it beside [bug 2220](bug-2220-on-access-undoes-other-changes.md), and the same fix had caused it. The hook mirrors the solver's variable into a parameter, and the solver reads the parameter after the step. With any reaction to `"applied"`, a `set` to 5 was `applied`, and the value stayed 0. Release 0.3.0 kept it.
 
 **Cause.** Any reaction was taken to have handed the value to the solver, so the hook could assign the parameter again.
 
