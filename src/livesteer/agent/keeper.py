@@ -40,11 +40,11 @@ class Keeper:
         self._trouble = ""
 
     async def start(self) -> None:
-        """Before any recall, which would otherwise be told that those turns are lost."""
+        """It blocks. Call it before any recall, which would otherwise be told that those turns are lost."""
         with suppress(OSError):
-            for offer in await self._on_disk(self._spool.load):
+            for offer in self._spool.load():
                 self._backlog.note_spilled(offer)
-            await self._on_disk(self._spill.tidy)
+            self._spill.tidy()
 
     async def close(self) -> None:
         with suppress(TimeoutError):
