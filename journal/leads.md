@@ -11,7 +11,7 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 [Earlier leads](leads-settled-log.md) are settled.
 
-- Over 2,048 revised outcomes during a gateway's outage may overflow the ring of actions' receipts. Three gateways that admit schedules at once have a margin of only 48.
+- Three gateways that admit schedules at once have a margin of only 48 in the ring of actions' receipts.
 - An earlier release's log is refused if `sqlite3` folded its `-wal` file after a crash. The error gives the way out.
 - A live copy of a member's folder may hold a pair's note that is newer than its journal. The pair would then wait for the third.
 - An agent that gets SIGTERM after the ranks have closed loses its node's last step, and the gap then blames its link. Seen once.
@@ -31,7 +31,6 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 [Earlier leads](leads-settled-launch.md) are settled.
 
 - The gather route refuses a bare `?last_kept`, which views accept. `last_kept=1` works.
-- A failed save under two nested scripts whose traps don't wait exits with 0.
 - `solver | gzip` may lose the end of its output after SIGTERM.
 - SIGKILL of `run` during a save sends the solver two more SIGTERMs.
 - Results can be copied home before the save: by a trap on EXIT under an outer `timeout`, or a trap around `bash inner.sh &`.
@@ -50,11 +49,30 @@ Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-set
 
 ## Seen once, or only read
 
-- `# h cfs` above a comma-separated file is passed over, so its units are ignored. A Dataset with `crs="unknown"` is refused.
+- A Dataset with `crs="unknown"` is refused.
 - On uneven ranks, a lone 4 by 4 track on a still unstructured mesh was stopped as too dear.
-- After `history()` had shown a schedule's action, a track lacked it in 3 of 25 reads. There was no control.
 - A snapshot that keeps inode numbers is noticed [only by the witness](witness.md), and a copy of a copy may be compared with the wrong original.
 - `overload/test_overload.py::test_a_runaway_client_starves_nobody` failed once in a full run on a crowded machine, where a patient client was refused. With three copies on four cores it failed 1 of 12 times, and 2 of 12 at f1502234. Alone on four cores it passed 4 of 4 on each. The cause was not traced.
+
+## Left by the testers of 0.3.0 and of its fixes
+
+Each was seen once or found by reading, and has no script.
+
+- The light client can't export a gather of an unstructured mesh, and its `branch` raises `ModuleNotFoundError`.
+- `edges()` raises `ValueError` for a gather of points or of an unstructured mesh.
+- Agents log `FrameLost` tracebacks in `by_nodes` gathers under faults.
+- A write with `precedes` may be rejected when the schedule that it names was itself rejected. Forty tries never reached that.
+- TELEMAC's heading `Q(1)` in a forcing file may be taken to state the unit "1", and be refused.
+- Skipping a schedule that is still waiting makes a branch pass over later checkpoints.
+- `kept(record, at_step=)` inside a gap gave a map that was 1,100 steps older, with no error. The manual allows that.
+- After a restore from a backup with gaps, an alarm claimed 883 missed steps. Two tries didn't repeat it.
+- A client remembers a cancelled `add` with no limit in time.
+- An edge from -180 to 179.99999999999994 is refused on an object near that seam, which 0.3.0 did not do.
+- A spiky polygon of 4,000 vertices holds a rank for 18 s, where it took 9.
+- The fix of [fields that fill one buffer](bugs/bug-1714-fields-that-fill-one-buffer.md) has no rule for old logs, so a `where` on such fields could replay differently.
+- A branch's rank that has no agent or shared memory should stall the branch, with only a warning.
+- Agents read waiting maps in their event loop, so a run's folder that hangs may stop them.
+- A start that was delayed by 2 ms made a client change gateway in the simulator, which looks like [bug 911](bugs/bug-911-needless-moves-when-all-are-slow.md).
 
 ## Never run
 
