@@ -11,7 +11,7 @@ from pathlib import Path
 
 from livesteer.log import home, marks
 from livesteer.log.carrying import Carried, carry_log, end_of_file
-from livesteer.log.dropped import commands_dropped, epoch_of
+from livesteer.log.dropped import commands_dropped, epoch_of, marked_heads
 from livesteer.log.restoring import kept_path, restore_number, seed_path
 from livesteer.log.settings import source_of, was_open
 from livesteer.log.sqlite_files import reading, record_in
@@ -138,8 +138,7 @@ class Remains:
 
     def has_every_command(self, head: int) -> bool:
         """Whether a log that has so many is sure to have all that were acked."""
-        found = [it for place in self._places for it in marks.read_marks(marks.marks_in(*place)).values()]
-        return self.is_sure and all(it.head <= head for it in found)
+        return self.is_sure and all(it <= head for place in self._places for it in marked_heads(*place))
 
     def refuse_losses(self, seed: Path, new: Cluster) -> None:
         if losses := self.losses(seed, new):
@@ -169,7 +168,7 @@ class Remains:
     def _dropped_commands(self, folder: Path, old: Cluster, seed: Path, new: Cluster, is_done: bool) -> Iterator[str]:
         for other, indices in commands_dropped(seed, new, folder, old):
             when = "" if other is old else f" {'after' if other.restore else 'before'} an earlier restore"
-            if not marks.read_marks(marks.marks_in(folder, other)):
+            if not marked_heads(folder, other):
                 cure = f" {seed_path(folder, other)} is a backup that has them."
             elif other is not old or (is_done and seed.parent == folder):
                 cure = (

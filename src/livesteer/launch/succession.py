@@ -4,22 +4,27 @@
    read of those logs afterwards is all that they will ever have acked.
 2. The caller fills the new folder, and writes its cluster.json last. If it fails before that, the notes are removed.
 3. Each old log is ended for good, and names the new folder. log/endings.py says how a kill at any point is mended.
+
+A lock in each old folder keeps out a second tool, whose folder would succeed the same log.
 """
 
 from __future__ import annotations
 
 import asyncio
+import os
 import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from livesteer.front import tokens
-from livesteer.launch.restore import Place
+from livesteer.launch.restore import Place, with_later_places
 from livesteer.log import endings, home
+from livesteer.log.disk import try_lock
 from livesteer.log.sqlite_files import disown
 from livesteer.log.succession import end_log
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.errors import UsageError
 from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
 
 
@@ -29,6 +34,30 @@ def succeeding(folder: Path, places: Sequence[Place]) -> Iterator[list[str]]:
 
     The list then says what has become of each.
     """
+    with _alone_in(places), _ending(folder, places) as said:
+        yield said
+
+
+@contextmanager
+def _alone_in(places: Sequence[Place]) -> Iterator[None]:
+    """Another tool may have finished since `places` were found, so they are found again under the locks."""
+    with ExitStack() as locks:
+        for place, old in {it.resolve(): old for it, old in places}.items():
+            with suppress(OSError):  # It may be the folder of another user.
+                (notes := endings.beginning_in(place, old).parent).mkdir(0o700, exist_ok=True)
+                locks.callback(os.close, lock := os.open(notes, os.O_RDONLY))
+                try:
+                    try_lock(lock)
+                except BlockingIOError:
+                    raise UsageError(f"another restore or take-over of the run in {place} is under way") from None
+        now = with_later_places([(place, load_cluster(place)) for place, _ in places])
+        if [it.log_id for _, it in now] != [it.log_id for _, it in places]:
+            raise UsageError(f"another restore or take-over has just moved the run to {now[0][0]}; go on there")
+        yield
+
+
+@contextmanager
+def _ending(folder: Path, places: Sequence[Place]) -> Iterator[list[str]]:
     others, said = [it for it in places if it[0] != folder], list[str]()
     with ExitStack() as undo:
         for place, old in [it for it in others if not home.restored_into(*it)]:

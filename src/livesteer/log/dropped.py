@@ -11,7 +11,7 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from pathlib import Path
 
-from livesteer.log import marks
+from livesteer.log import marks, witness
 from livesteer.log.records import Control, decode_record
 from livesteer.log.restoring import kept_clusters, restore_number, seed_path
 from livesteer.log.sqlite_files import reading, record_in
@@ -26,10 +26,14 @@ def commands_dropped(new_seed: Path, new: Cluster, folder: Path, old: Cluster) -
         first = min([restore_number(it) for it in others if epoch_of(it) == control.epochs[-2]], default=0)
         for other in others:
             if restore_number(other) >= first or other is old:
-                heads = [it.head for it in marks.read_marks(marks.marks_in(folder, other)).values()]
-                acked = max([*heads, other.restore.head if other.restore else 0])
+                acked = max([*marked_heads(folder, other), other.restore.head if other.restore else 0])
                 if indices := range(_count_shared(seed, control, other, seed_path(folder, other)) + 1, acked + 1):
                     yield other, indices
+
+
+def marked_heads(folder: Path, cluster: Cluster) -> list[int]:
+    """If the whole folder has gone back, only the witness shows how many commands its log has had."""
+    return [it.head for it in marks.read_marks([*marks.marks_in(folder, cluster), *witness.marks_of(cluster)]).values()]
 
 
 def _first_control(seed: sqlite3.Connection, cluster: Cluster) -> Control:

@@ -82,10 +82,15 @@ def remove_notes(folder: Path, cluster: Cluster) -> None:
 
 
 def _notes(folder: Path, cluster: Cluster) -> list[Path]:
-    """Where they may be: in this folder, and in those that it was copied from. Beginnings come first."""
+    """Where they may be: in this folder, and in those that it was copied from. Beginnings come first.
+
+    A note of format 6 names no log, so it is about the one that its folder holds.
+    """
     marked = [it.data_root.parent for it in marks.read_marks(marks.marks_in(folder, cluster)).values()]
     folders = [folder, Path(cluster.written_in.partition(":")[2] or folder), *marked]
-    return [note_in(it, cluster) for note_in in (beginning_in, end_in, format_6_note_in) for it in folders]
+    parents = [it for it in folders if it == folder or _log_in(it) == cluster.log_id.encode()]
+    notes = [note_in(it, cluster) for note_in in (beginning_in, end_in) for it in folders]
+    return notes + [format_6_note_in(it, cluster) for it in parents]
 
 
 def _successors(folder: Path, cluster: Cluster) -> list[Path | None]:

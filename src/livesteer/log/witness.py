@@ -23,13 +23,14 @@ _REVOKED = "revoked"
 
 
 def marks_of(cluster: Cluster) -> list[Path]:
-    """One for each gateway, or none if they can't be read."""
+    """One for each gateway, or none if they can't be read, or if `forget` could not remove them."""
 
-    def readable(folder: Path) -> list[Path]:
+    def usable(folder: Path) -> list[Path]:
         marks.read_marks(paths := marks.marks_in(folder, cluster))
-        return paths
+        paths[0].parent.mkdir(0o700, exist_ok=True)
+        return paths if os.access(paths[0].parent, os.W_OK) else []
 
-    return _in_folder(readable)
+    return _in_folder(usable)
 
 
 def forget(cluster: Cluster) -> None:
