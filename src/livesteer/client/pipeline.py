@@ -15,6 +15,7 @@ whichever gateways the copies pass through, and this file only has to see that e
 - The log remembers a bounded number of clients. One that it has forgotten takes a new name too, and carries over
   only commands that can't have been logged under the old one.
 - A restored log can't vouch for names from before the restore. So a client that hears of one takes a new name unasked.
+- A log that has dropped an ack of this client takes nothing from it, not even a withdrawal. Its doubts then remain.
 """
 
 from __future__ import annotations
@@ -28,7 +29,7 @@ from typing import Any
 
 from livesteer.client.gateways import Gateways
 from livesteer.model.entries import WAIT_FOR_TURN_S, Blob
-from livesteer.model.errors import Overloaded, SteeringError, Unavailable
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.wire import api
 from livesteer.wire.link import Link
 
@@ -185,7 +186,8 @@ class Pipeline:
             order.live_copies -= response.code == FORGOTTEN or not isinstance(error, Unavailable)
             if response.code == UNLOGGED and order is self._flight[0]:
                 order.live_copies = 0
-            if response.code in (FORGOTTEN, UNLOGGED) and order is self._flight[0]:
+            is_shut_out = isinstance(error, BadRequest) and order.live_copies and self.dropped()
+            if (response.code in (FORGOTTEN, UNLOGGED) or is_shut_out) and order is self._flight[0]:
                 self._forgotten(error)
             elif newest and order.link is link:
                 self._set_back(order, link, error)

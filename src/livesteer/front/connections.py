@@ -403,7 +403,7 @@ class Connections:
             gateway.fit,
             gateway.run_state.is_whole,
             gateway.lag_s,
-            gateway.log.lineage if gateway.log.epoch else None,
+            gateway.log.lineage if gateway.log.epoch and not gateway.log.has_ended else None,
             OURS,
             gateway.log.parent,
         )

@@ -37,6 +37,8 @@ class Tickets:
     def check_not_lost(self, index: int, proof: str) -> None:
         """Refuses a client whose acked command a restore has dropped. Its proof is void, since the secret is new."""
         if proof and self._log.has_lost(api.epoch_in(proof), index):
+            if self._log.has_ended:  # The command is probably its successor's, which has the same address.
+                raise Unavailable(self._log.refusal)
             raise BadRequest(
                 f"the log has been restored from a backup that lacks this client's command {index}; "
                 "look at the run and its history, and connect again"
