@@ -254,7 +254,8 @@ class Subscriptions:
                 topic.rests_until = -math.inf
         wanted = self._due(now) if not run_state.dead else {}
         for topic in self.topics.values():
-            if topic.is_in_doubt and now >= topic.rests_until and getattr(topic.asking, "step_min", 0) >= 0:
+            is_needed = topic.is_in_doubt or any([it.owes_turn(now) for it in topic.cadences.values()])
+            if is_needed and now >= topic.rests_until and getattr(topic.asking, "step_min", 0) >= 0:
                 wanted[topic] = -1
         for topic, step_min in list(wanted.items())[:_ASKS_IN_A_PASS]:
             self._evaluate(topic, step_min)

@@ -74,7 +74,8 @@ class Subscriber:
         If it had to be as new as all answers since, a quick subscription would starve a slower one.
         """
         request, shown = self.request, update.shown
-        is_due = is_due and update.made_at >= self.free_at
+        if is_due and self.cadence and update.made_at < self.free_at:
+            is_due, self.cadence.was_passed_over = False, True
         every = request.every if is_due or self.is_owed else updates.EVERY_MAX
         if self.is_closed or not updates.is_news(shown, self.last, every):
             return
@@ -96,6 +97,7 @@ class Cadence:
         self.beat: tuple[int, int] | None = None  # at which the ranks would answer it unasked
         self.beat_patience = 0  # how far past `due_step` such an answer may come
         self.patience = 0  # the same while they do come, and otherwise 0
+        self.was_passed_over = False  # by a newcomer, who needs another turn even if the run stands still
         self.late_in_a_row = 0  # updates that were further apart than its beat
         self._advance(last, now)
 
@@ -104,16 +106,21 @@ class Cadence:
         """Whether anybody could take another update."""
         return not all(it.is_owed for it in self.subscribers)
 
+    def owes_turn(self, now: float) -> bool:
+        return self.was_passed_over and now >= self.free_at
+
     def takes(self, shown: api.Shown, now: float) -> bool:
         """Whether this is its next update."""
         if is_due := updates.is_news(shown, self.last, self.every if now >= self.free_at else updates.EVERY_MAX):
             is_late = self.beat and shown.ordinal - self.last.ordinal > 1.25 * self.beat[0]
             self.late_in_a_row = self.late_in_a_row + 1 if is_late else 0
             self._advance(shown, now)
+        elif is_due := self.owes_turn(now):
+            self._advance(self.last, now)
         return is_due
 
     def _advance(self, shown: api.Shown, now: float) -> None:
-        self.last = shown
+        self.last, self.was_passed_over = shown, False
         self.due_step = shown.step + self.every
         self.free_at = now + self.interval_s
 
