@@ -36,6 +36,7 @@ class Reporter:
         self._work_s = 0.0
         self._ballots = 0
         self._moved_at = 0.0
+        self._stalled_minutes = 0
 
     def forget(self) -> None:
         """The station knows nothing yet of these ranks."""
@@ -60,6 +61,7 @@ class Reporter:
             self.stall = next(
                 it for it in ("dead", "stopped", "answering", "commanded", "working", "waiting") if it in states
             )
+        self._stalled_minutes = int((now - self._moved_at) / 60) if self.stall and ballots else 0
         self._dead = self.deaths.among(frames.readers) if self.stall == "dead" else ()
         rests = bool(ended or frames.least(control.PAUSED))
         self._meter.free = rests or self.stall not in ("", "answering", "commanded", "working")
@@ -88,7 +90,7 @@ class Reporter:
         before = self._vitals
         if (catalogue := self._ranks.catalogue()) == Catalogue() or not self._ranks.board:
             catalogue = frames.declared()
-        if (roster := (placed, self.stall, self._problem, self._dead, catalogue)) != self._roster:
+        if (roster := (placed, self._troubles(), catalogue)) != self._roster:
             self._roster = roster
             member = tree.Member(
                 self._node,
@@ -98,6 +100,7 @@ class Reporter:
                 problem=self._problem,
                 dead=self._dead,
                 stands_at=self._last_published() if self.stall else tree.NO_STEP,
+                stalled_minutes=self._stalled_minutes,
             )
             uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
         receipts = self.receipts.take()
@@ -129,6 +132,9 @@ class Reporter:
             uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
         return True
 
+    def _troubles(self) -> tuple[object, ...]:
+        return self.stall, self._stalled_minutes, self._problem, self._dead
+
     def _last_published(self) -> tuple[int, float]:
         """The step and the model time of the rank that has come furthest."""
         passed, time = max([it.floats[control.SHOWN : control.SHOWN + 2].tolist() for it in self._frames.readers])
@@ -147,8 +153,8 @@ class Reporter:
             and words[control.APPLIED] == before.applied
             and words[control.ENDED] == before.ended
             and bool(words[control.PAUSED]) == before.paused
-            and self._roster[1:4] == (self.stall, self._problem, self._dead)
-            and self._roster[4] is self._ranks.catalogue()
+            and self._roster[1:2] == (self._troubles(),)
+            and self._roster[2] is self._ranks.catalogue()
             and self._ranks.state().regular_from == before.regular_from
             and not self.receipts.has_more()
         )

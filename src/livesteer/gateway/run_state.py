@@ -100,6 +100,7 @@ class RunState:
         self.regular = False  # True if frames are fresh, so that the agents answer.
         self._stalls: set[str] = set()
         self.stands_at = tree.NO_STEP  # For the status: every node that is heard has stalled, there or beyond.
+        self.stalled_s = 0.0  # Some node has stalled for at least so long, by its own clock.
         # The run is stuck if no step finishes, and dead if a rank has died, so none will.
         self.stuck = self.dead = False
         self.stepped_at = self.lasting_at = self._clock()
@@ -307,6 +308,7 @@ class RunState:
         members = [it for child in children.current if not child.silent for it in child.roster.members]
         stalls = {it.stall for it in members if it.state == "ok"}
         self.stands_at = min([it.stands_at for it in members if it.state == "ok"], default=tree.NO_STEP)
+        self.stalled_s = 60.0 * max([it.stalled_minutes for it in members if it.state == "ok"], default=0)
         self._stalls = stalls
         self.dead = "dead" in stalls
         catalogue = children.catalogue  # A rank out of reach may have declared a deleted object again.

@@ -187,8 +187,8 @@ def _losses(run_state: RunState, state: str, roles: dict[str, str], now: float) 
     losses = [f"{name} is {it}" for name, it in roles.items() if it != "ok"]
     if unheard := (run_state.everyone & ~run_state.heard).bit_count():
         losses.append(f"{unheard} of the ranks can't be reached")
-    stalled_s = now - run_state.stepped_at
-    if state == "stalled" and stalled_s > max(_HUNG_S, _HUNG_STEPS * run_state.vitals.step_s):
+    stalled_s = max(now - run_state.stepped_at, run_state.stalled_s)
+    if state == "stalled" and stalled_s >= max(_HUNG_S, _HUNG_STEPS * run_state.vitals.step_s):
         losses.append(f"no step has finished for {stalled_s:.0f} s")
     return losses
 

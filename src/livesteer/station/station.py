@@ -241,5 +241,7 @@ class Station:
 
 
 def _without_stalls(roster: tree.Roster) -> tree.Roster:
-    members = [replace(it, stall="", stands_at=tree.NO_STEP) if it.stall else it for it in roster.members]
+    members = [
+        replace(it, stall="", stands_at=tree.NO_STEP, stalled_minutes=0) if it.stall else it for it in roster.members
+    ]
     return replace(roster, members=members)

@@ -125,6 +125,7 @@ class Member(Struct, frozen=True, array_like=True):
     problem: str = ""  # Its ranks want clients to be told this.
     dead: tuple[Death, ...] = ()
     stands_at: tuple[int, float] = NO_STEP  # While they stall, its ranks have published this step and model time.
+    stalled_minutes: int = 0  # They have stalled for so long, which a gateway that has restarted can't know.
 
 
 class Roster(Message):
