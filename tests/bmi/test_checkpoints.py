@@ -127,3 +127,14 @@ def test_another_users_pickle_is_loaded_only_once_it_is_trusted(save, load, tmp_
             load(path)
     os.unlink(str(refusal.value).rpartition("delete ")[2])
     assert load(path).depth.sum() == 120
+
+
+@unmet("bug 2281: its checkpoints don't say which tables had a sharer")
+def test_a_lazy_copy_that_an_earlier_release_saved_parts_from_its_table(save, load, monkeypatch):
+    import pandas
+
+    monkeypatch.setattr(checkpoints, "_is_lazy_copy", lambda _: False)  # as in release 0.3.0
+    table = pandas.DataFrame({"level": [1.0, 2.0]})
+    loaded = load(save(table=table, before=table["level"]))
+    loaded.table.iloc[0] = 100
+    assert loaded.before.tolist() == [1, 2]

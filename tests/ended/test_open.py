@@ -9,6 +9,7 @@ import hashlib
 import json
 import shutil
 import subprocess
+import sys
 import urllib.error
 import urllib.request
 from pathlib import Path
@@ -21,7 +22,7 @@ import zarr
 
 import livesteer
 from livesteer import BadRequest, Incomplete
-from tests.support import wait_until
+from tests.support import unmet, wait_until
 from tests.system.support import CHURN, LIVESTEER, PATIENT, TIMEOUT_S, wait_for_step
 
 ROOMY = {"settings": PATIENT, "budget": 1.0, "nodes": 2, "ranks": 2, "saltmarsh": [*CHURN, "--pace-ms", "20"]}
@@ -219,3 +220,15 @@ def test_anything_else_is_refused(content, tmp_path):
     for path in (tmp_path, tmp_path / "it"):
         with pytest.raises(BadRequest, match="neither a backup nor"):
             livesteer.open(path)
+
+
+@pytest.mark.parametrize("closes", [True, pytest.param(False, marks=unmet("bug 2502: nothing stops its thread"))])
+def test_a_script_that_has_read_an_ended_run_exits_quietly(start_cluster, closes):
+    cluster = start_cluster(**ROOMY)
+    with cluster.connect(timeout=TIMEOUT_S) as run:
+        steer(run)
+    cluster.close()
+    lines = ["import sys, livesteer", "ended = livesteer.open(sys.argv[1])", "ended.series('gauges')"]
+    script = "; ".join([*lines, "ended.close()"] if closes else lines)
+    done = subprocess.run([sys.executable, "-c", script, cluster.folder], capture_output=True, text=True, check=True)
+    assert "Traceback" not in done.stderr

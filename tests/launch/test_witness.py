@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import shutil
 import socket
+from contextlib import suppress
 
 import pytest
 
 import livesteer
 from livesteer.front import tokens
 from livesteer.model.errors import Unavailable
+from tests.support import unmet
 from tests.support.launch.moving import Log, ack, gateway, out_of_reach, restore, site, tool  # noqa: F401
 
 # ruff: noqa: F811
@@ -92,3 +94,15 @@ def test_a_gateway_that_was_down_with_its_own_copy_refuses_a_revoked_token(site)
         livesteer.connect(copy, token=kept, timeout=30).close()
         with pytest.raises(livesteer.Unauthorized):
             livesteer.connect(copy, token=revoked, timeout=30)
+
+
+@unmet("bug 1809: nothing on that machine knows of the later commands")
+def test_an_older_copy_is_refused_on_a_machine_with_another_state_folder(site, monkeypatch):
+    tool(site, "init")
+    ack(site.folder, 1)
+    older = shutil.copytree(site.folder, site.home / "older")
+    ack(site.folder, 2)
+    put_back(site, older)
+    monkeypatch.setenv("XDG_STATE_HOME", str(site.home / "elsewhere"))
+    with suppress(Unavailable):
+        assert ack(site.folder, 1) == [4]

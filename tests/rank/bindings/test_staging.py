@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import livesteer
+from tests.support import unmet
 
 
 def water_with(functions):
@@ -97,3 +98,16 @@ def test_fields_that_fill_one_buffer_may_be_equal_for_long():
     for depth in [*range(10), 4]:
         state[...] = depth, max(depth, state[1])
         assert [it[0, 5, 5] for it in read_together(water).values()] == state.tolist()
+
+
+@unmet("bug 1714: only the first answers are tested for overlap")
+def test_fields_may_begin_to_fill_one_buffer_in_mid_run():
+    def download(number):
+        hosts[number][...] = state[number]
+        return hosts[number]
+
+    state, hosts = [1, -1], [np.empty((1, 64, 64)), np.empty((1, 64, 64))]
+    water = water_with({"u": lambda: download(0), "v": lambda: download(1)})
+    read_together(water)
+    hosts[1] = hosts[0]
+    assert [it[0, 5, 5] for it in read_together(water).values()] == state
