@@ -23,7 +23,7 @@ A successor that `tend` starts with an empty log meets the same mark as in the t
 |---|---|---|
 | Does an ack wait for the witness? | Yes, as for the other marks | A home directory is usually on NFS. A mark may lag, so this one is written a second later, and at the end |
 | Should a restore note the old log's end there? | Yes | Not done. A rehearsal in a container would close a live run that it never touched. So an old home that was out of reach during a restore still acks |
-| Should `backup` heed it? | Yes | No. Backing up an older copy and restoring that is the way to go back |
+| Should `backup` heed it? | Yes | No. Backing up an older copy and restoring that is the way to go back. The restore [asks for `--accept-loss`](bugs/bug-2261-take-over-ignores-the-witness.md) |
 | Should `token revoke` tell stations and agents, to pass it on? | Yes | Not built. The gateway would take the token until it had linked to them, and they forget as they end |
 | Do tests have one? | One for the suite | No. Tests unpack one stored run many times, and a run that had one by accident failed four of them |
 | | None, unless a test asks | Chosen. It would also hide faults in the other ways by which a revocation spreads |

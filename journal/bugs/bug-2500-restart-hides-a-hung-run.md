@@ -1,11 +1,13 @@
-# Bug 2500: a gateway's restart hides a hung run from the health check
+# Bug 2500: a restart hid a hung run for a minute
 
-State: open
+State: open only if every agent restarts too
 
-A model found it, testing release 0.3.0. The health check failed for a run that had hung for a minute. After the gateway was restarted, it passed for 60 s more. That happened in two runs of two, and not without the restart.
+A model froze a solver, and restarted the gateway after 66 s. `status --health` then passed for another minute.
 
-**Cause.** `gateway/status.py` counts the minute from the time at which this gateway last saw a step, which begins anew at its start.
+**Cause.** A gateway timed the stall from its own start.
 
-**Fix.** None has been tried.
+**Fix.** Agents report for how many whole minutes their ranks have stalled, so the roster changes only once a minute. A restart of all the agents still starts the count anew. Mending that needs the ranks to write the time at every step, which has not been tried.
 
-**Test.** None yet.
+**Test.** `tests/races/test_status_of_a_hung_run.py`, of which two cases failed before. The third is expected to fail.
+
+**Cost.** A roster has one more number for each node.

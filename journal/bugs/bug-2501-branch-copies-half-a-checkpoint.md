@@ -1,11 +1,11 @@
-# Bug 2501: a branch copies a checkpoint that is half deleted
+# Bug 2501: a branch can start from a checkpoint that is half pruned
 
 State: open
 
-A model found it, testing release 0.3.0. It deleted some files of a checkpoint's folder, as a solver does that is pruning it, and then made a branch. The branch copied the rest, with no error, in two runs of two. Two tries at the real race never hit it. Most solvers would fail on the missing files.
+A model removed half of a listed checkpoint's files, and made a branch. It started from the other half, with no error. Two tries at a race with a real prune never hit it.
 
-**Cause.** `launch/branching.py` passes over a checkpoint only if the copy raises. Nothing notes which files it had when it was listed.
+**Cause.** A checkpoint is passed over only if copying it raises, and nothing notes its files when it is listed.
 
-**Fix.** None has been tried.
+**What was weighed.** No fix has been built. A count of the files, taken at `saved`, would show a prune. But it would also reject every checkpoint of a solver that keeps two generations in one folder and removes the older after `saved`. The folder's time of change has that fault too, and doesn't survive a copy. Listing the folder again after the copy would catch a prune that is under way, and not one that has died.
 
-**Test.** None yet.
+**Test.** A case of `tests/launch/test_pruned_checkpoints.py` is expected to fail.

@@ -13,7 +13,7 @@ from tests.support.launch.moving import Log, site, tool  # noqa: F401
 
 # ruff: noqa: F811
 
-IN_PART = pytest.param("in part", marks=unmet("bug 2268: nothing notes which files a checkpoint had"))
+IN_PART = pytest.param("in part", marks=unmet("bug 2501: nothing notes which files a checkpoint had"))
 
 
 @pytest.mark.parametrize("pruned", ["wholly", IN_PART])

@@ -6,7 +6,7 @@ import pytest
 
 from tests.support import unmet
 
-AGENTS_TOO = pytest.param("", marks=unmet("bug 2267: only the agents know when their ranks last finished a step"))
+AGENTS_TOO = pytest.param("", marks=unmet("bug 2500: only the agents know when their ranks last finished a step"))
 
 
 @pytest.mark.parametrize("restarted", ["gateway", ("gateway", "station"), AGENTS_TOO], ids=str)
