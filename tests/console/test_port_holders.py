@@ -6,6 +6,7 @@ import asyncio
 import http.client
 import json
 import os
+import re
 import socket
 import sys
 import threading
@@ -207,6 +208,25 @@ def test_a_page_that_has_stood_open_through_a_resume_still_takes_a_token(start_c
     page.fill("#token", cluster.token)
     console.press("Connect")
     console.shows("#state", "running")
+
+
+def test_a_page_that_was_slow_to_get_its_key_takes_a_token(cluster, page):
+    held = []
+    page.route("**/seal", lambda route: held.append(route), times=1)
+    page.goto(f"{cluster.urls[0]}/#token={cluster.token}", wait_until="commit")
+    while not held:
+        page.wait_for_timeout(100)
+    page.wait_for_timeout(5000)  # A later request for a challenge is given up before this.
+    held[0].continue_()
+    Console(page).shows("#state", re.compile("running|signed out"))
+    assert page.inner_text("#state") == "running"
+
+
+def test_a_page_that_never_got_its_key_says_to_reload(cluster, page):
+    page.route("**/seal", lambda route: route.abort(), times=1)
+    page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
+    Console(page).shows("#state", "signed out")
+    assert "reload it" in page.inner_text("#login-problem")
 
 
 @unmet("bug 121: the token is in a program's first bytes")

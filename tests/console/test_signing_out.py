@@ -188,3 +188,24 @@ def test_signing_out_ends_the_tabs_at_all_three_gateways_and_spoils_no_link(star
         tabs[0].press("Connect")
         tabs[0].drawn().form("breach", "set", inflow=1)
         tabs[0].send("#1 applied")
+
+
+def test_sign_outs_from_many_runs_do_not_fill_the_cookie_header(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH)
+    console = Console(page).open(cluster)
+    earlier = [f"signed-out.20000101-000000-{it:06}.owner={'0' * 35}" for it in range(120)]
+    page.evaluate("all => all.forEach(it => (document.cookie = it))", ["another=program", *earlier])
+    console.press("Sign out")
+    console.shows("#state", "signed out")
+    kept = page.evaluate("document.cookie").split("; ")
+    assert kept[0] == "another=program" and kept[-2] == earlier[-1] and cluster.cluster.run_id in kept[-1]
+    assert page.reload().ok
+
+
+def test_a_persons_sign_out_ends_their_console_in_another_browser(start_cluster, browser, page):
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=SALTMARSH)
+    token = tokens.issue(cluster.folder, "ann", True)
+    with browser.new_context() as elsewhere:
+        other = Console(elsewhere.new_page()).open(cluster, token)
+        Console(page).open(cluster, token).press("Sign out")
+        other.shows("#login-problem", "signed out")

@@ -190,3 +190,13 @@ def test_contours_of_a_track_go_by_what_their_sender_has_seen(marsh, run):
 def test_a_bad_layer_is_refused_at_once(run, name, field, limits, cause):
     with pytest.raises(BadRequest, match=cause):
         run[name].tiles(field, limits)
+
+
+def test_a_tile_of_a_dead_run_takes_last_kept_as_its_refusal_advises(tmp_path):
+    with saltmarsh(tmp_path, "boundary") as cluster, cluster.connect(timeout=60) as run:
+        tile = tile_at(run["water"].tiles("depth", (0, 3)), 17, 500, 4000)
+        kept = run["water"].gather("depth").step
+        wait_until(lambda: over_http(cluster, "/objects/water/views/max?field=depth&timeout=60")["step"] > kept + 5)
+        cluster.kill("rank1")
+        wait_until(lambda: run.status().state == "dead")
+        assert [status_of(tile + it) for it in ("", "?last_kept=1", "?t=1&last_kept", "")] == [503, 200, 200, 503]

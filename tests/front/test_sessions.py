@@ -24,11 +24,9 @@ async def new_ticket(url: str, token: str) -> str:
 
 
 async def log_in(url: str, secret: str, is_page: bool = False) -> dict:
-    async with (
-        aiohttp.ClientSession() as web,
-        web.ws_connect(f"{url}/api/ws", origin=url if is_page else None) as socket,
-    ):
-        await socket.send_json({"type": "Login", "id": 1, "token": secret})
+    """It always names its origin, as some programs' libraries do."""
+    async with aiohttp.ClientSession() as web, web.ws_connect(f"{url}/api/ws", origin=url) as socket:
+        await socket.send_json({"type": "Login", "id": 1, "token": secret} | ({"is_page": True} if is_page else {}))
         return await socket.receive_json()
 
 

@@ -84,3 +84,19 @@ def test_a_lost_gateway_costs_one_wait_and_one_question_to_the_nodes(boot, fault
             assert "step" in curl.get(1, PROBE) and world.now - began < world.cluster.silence_s / 2
             world.run(0.3)
     assert len(asked) == fan_outs
+
+
+@pytest.mark.parametrize(
+    "is_lost", [False, pytest.param(True, marks=unmet("bug 2304: nobody knows whom a lost gateway has served"))]
+)
+def test_a_dead_run_shows_its_last_kept_step_to_a_user_who_has_seen_nothing(boot, is_lost):
+    world = boot(gateways=3, lane="boundary")
+    world.run(1)
+    for rank in world.job.ranks:  # No step is kept from now on.
+        rank.steering._publisher.publish = lambda *_: False
+    world.run(1)
+    world.job.kill()
+    world.run(3)
+    if is_lost:
+        world.kill("gateway0")
+    assert "step" in Curl(world).get(1, PROBE)

@@ -39,7 +39,7 @@ PAUSE_S = 2.0  # with no tile asked for, which ends a screen
 TRACERS = 4  # So many users' contours or views of kept maps are worked out at once.
 SCREENS_MAX = 16  # of up to 12 MB each
 _TILE_BYTES = 2 << 20  # of memory, while it is drawn
-_FOR_TILES = http.ReadOptions(timeout=30.0)
+_TILE_S = 30.0
 
 
 class KeptOptions(http.ReadOptions):
@@ -62,7 +62,7 @@ class GisRoutes:
 
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
-        self._screens: dict[tuple[layers.Layer, int], _Screen] = {}  # by zoom
+        self._screens: dict[tuple[layers.Layer, int, bool], _Screen] = {}  # by zoom and `last_kept`
         self._thread = ThreadPoolExecutor(1, "gis")
         self._tracers = ThreadPoolExecutor(TRACERS, "contours")  # These can take seconds, which no tile should wait.
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # by user
@@ -185,8 +185,10 @@ class GisRoutes:
         zoom, column, row = (int(request.match_info[it]) for it in "zxy")
         if zoom > ZOOM_MAX or max(column, row) >= 1 << zoom:
             raise BadRequest(f"there is no such tile; z is at most {ZOOM_MAX}, and x and y are below 2^z")
-        spec = await self._spec(request, layer.object, _FOR_TILES)
-        key = layer, zoom
+        own = {name: it for name, it in request.query.items() if name == "last_kept"}  # A GIS may add others.
+        options = replace(http.read_options(own, http.ReadOptions), timeout=_TILE_S)
+        spec = await self._spec(request, layer.object, options)
+        key = layer, zoom, options.last_kept
         if key not in self._screens and len(self._screens) >= SCREENS_MAX:
             raise Overloaded("this gateway draws as many screens of tiles as it can", PAUSE_S)
         screen, loop = self._screens.setdefault(key, _Screen()), asyncio.get_running_loop()
@@ -194,23 +196,25 @@ class GisRoutes:
         try:
             with http.reserved(connection, _TILE_BYTES):
                 tile = await self._aside(Tile, spec, zoom, column, row)
-                return await self._draw(request, layer, screen, tile)
+                return await self._draw(request, layer, screen, tile, options)
         finally:
             screen.tiles -= 1
             screen.ends_at = loop.time() + PAUSE_S
             loop.call_later(PAUSE_S, self._end, key, screen.ends_at)
 
-    async def _draw(self, request: web.Request, layer: layers.Layer, screen: _Screen, tile: Tile) -> web.Response:
+    async def _draw(
+        self, request: web.Request, layer: layers.Layer, screen: _Screen, tile: Tile, options: http.ReadOptions
+    ) -> web.Response:
         async with screen.fetching:
             if not screen.replies and tile.inside.any():
                 asked = [it | {"field": layer.field, "dtype": "float32"} for it in await self._aside(tile.windows)]
-                screen.replies = await self._windows(request, tile.spec, asked, _FOR_TILES)
+                screen.replies = await self._windows(request, tile.spec, asked, options)
         replies = screen.replies
         body = await self._aside(tile.draw, [it.result for it in replies], layer.low, layer.high)
         headers = {"Livesteer-Step": str(replies[0].step)} if replies else {}
         return web.Response(body=body, headers=headers, content_type="image/png")
 
-    def _end(self, key: tuple[layers.Layer, int], ends_at: float) -> None:
+    def _end(self, key: tuple[layers.Layer, int, bool], ends_at: float) -> None:
         if (screen := self._screens.get(key)) and not screen.tiles and screen.ends_at == ends_at:
             del self._screens[key]
 

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import msgspec
-from aiohttp import WSMsgType, hdrs, web
+from aiohttp import WSMsgType, web
 from msgspec import Struct
 
 from livesteer.front import sessions, text
@@ -46,6 +46,12 @@ class Branch(Struct):
     takes_over: bool
 
 
+class Greeting(Struct):
+    """What the console adds to its first Login. The header Origin would not do, since some programs send it too."""
+
+    is_page: bool = False  # Only a page's session ends with its user's other consoles.
+
+
 class Session(api.Session):
     branch: Branch | None = None
     key: str = ""  # The page logs in with this from now on.
@@ -68,7 +74,7 @@ async def serve(connection: Connection, request: web.Request) -> web.StreamRespo
     socket = web.WebSocketResponse(
         timeout=1, heartbeat=HEARTBEAT_S, compress=False, max_msg_size=MESSAGE_BYTES_MAX, autoping=False
     )
-    browser = Browser(connection, socket, is_page=hdrs.ORIGIN in request.headers)
+    browser = Browser(connection, socket)
     await socket.prepare(request)
     async for message in socket:
         data = message.data.encode() if message.type is WSMsgType.TEXT else message.data
@@ -93,11 +99,11 @@ async def serve(connection: Connection, request: web.Request) -> web.StreamRespo
 class Browser(Exchange):
     """aiohttp reads the socket. Replies are written past it, since it would need each joined into one copy."""
 
-    def __init__(self, connection: Connection, socket: web.WebSocketResponse, is_page: bool = False) -> None:
+    def __init__(self, connection: Connection, socket: web.WebSocketResponse) -> None:
         super().__init__(connection)
         self.closing: asyncio.Task[bool] | None = None
         self._socket = socket
-        self._is_page = is_page  # A program's connection outlasts its user's signing out.
+        self._is_page = False
 
     def read(self, data: bytes) -> None:
         if self.closing:
@@ -108,6 +114,8 @@ class Browser(Exchange):
                 _check_fields(request, data)
                 json_names.check(data)
                 text.check_args(request)
+            else:
+                self._is_page = msgspec.json.decode(data, type=Greeting).is_page
         except (ValueError, msgspec.DecodeError, RecursionError) as error:
             self.send(api.Failure.of(_id_of(data), BadRequest(f"the message is not a valid request: {error}")))
             return None if self.logged_in else self.hang_up()

@@ -1,7 +1,7 @@
 // The connection to the gateway. It logs in, matches answers to requests, and reconnects until its login is refused.
 
 import { Login } from "./login.js";
-import { sealed } from "./seal.js";
+import { WHY_UNSEALED, sealed } from "./seal.js";
 import { decode, encode, encodeMessage } from "./wire.js";
 
 const TIMEOUT_S = 5;
@@ -11,7 +11,6 @@ const GRACE_S = 10; // past a request's own deadline, after which the socket cou
 const POST_S = 60;
 const RETRY_MS_MAX = 3000;
 const SIGNED_OUT = "You have signed out.";
-const UNSEALED = "this page can't protect a token; open it with https://, or paste a link from `livesteer console`";
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -224,8 +223,8 @@ export class Link extends EventTarget {
       const { secret } = this.#login;
       const token = secret && (await sealed(secret));
       if (!socket.onclose) return; // It has been closed meanwhile.
-      if (!token) return this.#refuse(UNSEALED);
-      const session = await this.#send("Login", { token });
+      if (!token) return this.#refuse(WHY_UNSEALED);
+      const session = await this.#send("Login", { token, is_page: true });
       if (this.#login.hasEnded) return this.#refuse(SIGNED_OUT);
       this.#login.accepted(session);
       // Nothing shown or unsent may carry over to another run or user.

@@ -18,11 +18,21 @@ const visitOf = (user) => `visit/${user}`;
 const RECEIPT = "receipt/"; // and the receipt. Its value is its visit.
 const WATCHED = "watched/"; // and the user. Its value is the cookie as it was when they signed in.
 const WATCH_MS = 1000;
+const COOKIE = "signed-out."; // and the run and the user
 const COOKIE_S = 30 * 86400;
+const COOKIES_MAX = 20; // Every server on the host is sent them all, and may refuse a header of a hundred.
 
 /** With its name and "=", which is all of it if there is none. */
 const cookieNamed = (name) => document.cookie.split("; ").find((it) => it.startsWith(`${name}=`)) ?? `${name}=`;
 const nameIn = (cookie) => cookie.split("=")[0];
+
+/** A browser lists its cookies oldest first. */
+function tellOtherPorts(name) {
+  const names = document.cookie.split("; ").map(nameIn);
+  const others = names.filter((it) => it.startsWith(COOKIE) && it !== name);
+  for (const old of others.slice(0, 1 - COOKIES_MAX)) document.cookie = `${old}=; max-age=0`;
+  document.cookie = `${name}=${randomName()}; max-age=${COOKIE_S}; samesite=strict`;
+}
 
 function forgetVisit(user) {
   for (const name of [visitOf(user), WATCHED + user]) localStorage.removeItem(name);
@@ -75,7 +85,7 @@ export class Login {
   accepted({ run_id, user, key, lasting_key, receipt }) {
     if (this.#given === null && !lasting_key) return; // The tab has logged in with its own key.
     forgetVisitsEndedElsewhere();
-    localStorage[WATCHED + user] = cookieNamed(`signed-out.${run_id}.${encodeURIComponent(user)}`);
+    localStorage[WATCHED + user] = cookieNamed(`${COOKIE}${run_id}.${encodeURIComponent(user)}`);
     const visit = (localStorage[RECEIPT + receipt] = localStorage[visitOf(user)] ??= randomName());
     Object.assign(sessionStorage, { user, secret: (IS_TLS && lasting_key) || key, visit });
     this.#given = null;
@@ -90,7 +100,7 @@ export class Login {
   endVisit(user) {
     localStorage.signedOutAt = Date.now();
     const watched = localStorage[WATCHED + user];
-    if (watched) document.cookie = `${nameIn(watched)}=${randomName()}; max-age=${COOKIE_S}; samesite=strict`;
+    if (watched) tellOtherPorts(nameIn(watched));
     forgetVisit(user);
   }
 

@@ -9,19 +9,24 @@ const toHex = (buffer) => Array.from(new Uint8Array(buffer), (byte) => byte.toSt
 const fromHex = (text) => Uint8Array.from(text.match(/../g), (pair) => parseInt(pair, 16));
 const bytesOf = (text) => new TextEncoder().encode(text);
 
-const askOffer = () =>
-  fetch("seal", { signal: AbortSignal.timeout(OFFER_MS) })
+const askOffer = (signal) =>
+  fetch("seal", { signal })
     .then((response) => (response.ok ? response.json() : null))
     .catch(() => null);
 
-const loadedWith = IS_PLAIN ? await askOffer() : null; // Its key is trusted as far as the page's own code is.
+// Its key is trusted as far as the page's own code is, and so it is waited for as long.
+const loadedWith = IS_PLAIN ? await askOffer() : null;
+
+export const WHY_UNSEALED = crypto.subtle
+  ? "this page lost its gateway while it was loading; reload it"
+  : "this page can't protect a token; open it with https://, or paste a link from `livesteer console`";
 
 /** Resolves to what to log in with, or to null for a token that this page can't seal. */
 export async function sealed(secret) {
   if (!IS_PLAIN || STAND_INS.test(secret)) return secret;
   const { subtle } = crypto; // Browsers offer it to a plain page only at a loopback address.
   if (!subtle || !loadedWith) return null;
-  const { challenge } = (await askOffer()) ?? loadedWith;
+  const { challenge } = (await askOffer(AbortSignal.timeout(OFFER_MS))) ?? loadedWith;
   const theirs = await subtle.importKey("raw", fromHex(loadedWith.key), CURVE, false, []);
   const { privateKey, publicKey } = await subtle.generateKey(CURVE, false, ["deriveKey"]);
   const cipher = { name: "AES-GCM", length: 256, iv: new Uint8Array(12), additionalData: bytesOf(challenge) };
