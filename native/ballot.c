@@ -242,7 +242,13 @@ static PyObject *take_batches(Votes *it, PyObject *unused) {
     return list;
 }
 
+static int traverse(Votes *it, visitproc visit, void *arg) {
+    Py_VISIT(it->sensor);
+    return 0;
+}
+
 static void release(Votes *it) {
+    PyObject_GC_UnTrack(it);
     Py_XDECREF(it->sensor);
     Py_XDECREF(it->views);
     PyMem_Free(it->gateway);
@@ -271,7 +277,8 @@ static PyTypeObject votes_type = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Votes",
     .tp_basicsize = sizeof(Votes),
     .tp_dealloc = (destructor)release,
-    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE,
+    .tp_traverse = (traverseproc)traverse,
+    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
     .tp_methods = methods,
     .tp_members = members,
     .tp_new = PyType_GenericNew,

@@ -176,7 +176,14 @@ static PyObject *count(Sums *it, PyObject *args) {
     return sums_leave(it) || sums_count(it, times) ? NULL : Py_NewRef(Py_None);
 }
 
+/* The solver's hooks lead back to its rank, and so to this. */
+static int traverse(Sums *it, visitproc visit, void *arg) {
+    Py_VISIT(it->solver);
+    return 0;
+}
+
 static void release(Sums *it) {
+    PyObject_GC_UnTrack(it);
     Py_XDECREF(it->clocks);
     Py_XDECREF(it->solver);
     Py_XDECREF(it->table);
@@ -216,7 +223,8 @@ PyTypeObject sums_type = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Sums",
     .tp_basicsize = sizeof(Sums),
     .tp_dealloc = (destructor)release,
-    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE,
+    .tp_traverse = (traverseproc)traverse,
+    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
     .tp_methods = methods,
     .tp_members = members,
     .tp_new = PyType_GenericNew,

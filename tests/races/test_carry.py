@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from livesteer.model.entries import Entry, chain, genesis
+from livesteer.model.entries import Entry, chain, genesis, may_be_urgent
 from livesteer.rank.boundary import carry
 from livesteer.rank.boundary.ballot import Ballot
 from livesteer.rank.collectives.comm import Alone
@@ -19,8 +19,8 @@ from tests.races.support import acked, outcome
 from tests.simulator.toy import Toy
 
 START = genesis("run")
-# A body that seems to name an array is decoded, so it must be a real command. Those have a test of their own.
-BYTES = st.binary(min_size=1, max_size=200).filter(lambda body: not may_have_blobs(body))
+# A body that seems to name an array, or to be urgent, is decoded, so it must be a real command. Those have own tests.
+BYTES = st.binary(min_size=1, max_size=200).filter(lambda body: not (may_have_blobs(body) or may_be_urgent(body)))
 BODIES = st.lists(BYTES | st.sampled_from([b"\xff" * 15, bytes(14)]), max_size=6)
 
 

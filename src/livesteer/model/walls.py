@@ -36,7 +36,7 @@ def holding_walls(spec: ObjectSpec, wire: Any) -> Any:
 def reaching_last_faces(spec: ObjectSpec, box: list[float]) -> list[float]:
     """A box of a mesh. One that ends at a high wall to within rounding holds the faces and vertices on that wall."""
     moved, half = box, len(box) // 2
-    for axis in range(half):
+    for axis in range(min(half, spec.dim)):
         low, high = spec.domain[axis], spec.domain[axis + spec.dim]
         near = high - _ULPS * math.ulp(max(abs(low), abs(high)))
         if box[axis] < near <= box[axis + half] < high:

@@ -29,7 +29,6 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from math import inf, nan
 from typing import Any
-from weakref import proxy
 
 import numpy as np
 
@@ -115,7 +114,7 @@ class Boundary:
         self._rhythm = accounts.rhythm
         self._effects = ExtraWork()
         self._voter = voter = Voter(commands, comm, writer, accounts, objects, gateways, publisher.report)
-        self._bindings.voter = proxy(voter)  # The collector can't follow a cycle through the kernels' types.
+        self._bindings.voter = voter
         pace = accounts.controller.orders if opening.attempt else MonitorsPace()  # A replay has no budget.
         self._duties = Duties(commands.orders, objects, comm, commands.resumed, shelf, pace, accounts.laps)
         self._duties.has_budget = accounts.has_budget = commands.pauses.has_budget

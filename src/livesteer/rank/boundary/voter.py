@@ -74,7 +74,7 @@ class Voter(Votes):
     """native/ballot.c casts and counts the words of every step, and calls the methods here when there is news."""
 
     __slots__ = (
-        *("__weakref__", "_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger"),
+        *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger"),
         *("_likeness", "_met_at", "_news", "_node", "_noted", "_objects", "_overdue_s", "_relayed_at", "_request"),
         *("_sensor", "_short", "_short_votes", "_start", "_steps_left", "_take_at", "_urgency", "_words", "_writer"),
         *("ballot", "carrier", "compare_due", "parted", "rest_carrier", "rest_votes", "rest_words", "settled"),
