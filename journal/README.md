@@ -84,6 +84,8 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Sending answers when a core falls idle](sending-in-the-slack.md)
 - [Copies within the job's memory limit](memory-limit.md)
 - [The solver keeps its pages, and readers move](registered-memory.md)
+- [What the solver has shown is forgotten in one place](forgetting-in-one-place.md)
+- [One set of flags says what a boundary must do](one-set-of-flags.md)
 
 ## The budget
 
@@ -130,6 +132,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Steering other solvers, and mending what that found](solvers-testing.md)
 - [Testing the contracts as a new user](contracts-testing.md)
 - [A checking mode for the solver's contracts](checking-mode.md)
+- [Which contracts an ordinary run checks](checks-by-default.md)
 
 ## Views and regions
 
@@ -156,6 +159,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Alarms in a branch](alarms-in-a-branch.md)
 - [Firings and skips](firings-and-skips.md)
 - [What a stored result covers](what-a-result-covers.md)
+- [Results wait on the nodes' disk](waiting-on-disk.md)
 
 ## Commands
 
@@ -184,6 +188,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [A confirmed action always runs](confirmed-actions-run.md)
 - [Options that only made corner cases](fewer-options.md)
 - [One exact way to write through a setter](one-way-through-a-setter.md)
+- [A write's loss is measured](measured-losses.md)
 
 ## The log and resuming
 
@@ -207,6 +212,10 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [A backup keeps all that the one before it held](backups-keep-all.md)
 - [A lone gateway's log has one home](one-home.md)
 - [A step is shown once, and `publish` completes a checkpoint](steps-and-checkpoints.md)
+- [A take-over is a restore](a-take-over-is-a-restore.md)
+- [A branch waits for its gateway](branches-wait.md)
+- [Saving a step before it is shown](saving-before-showing.md)
+- [A witness outside the run's folder](witness.md)
 
 ## Launching
 
@@ -249,6 +258,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Forcing files: a short list of forms](forcing-tables.md)
 - [The console loses, reorders and hides nothing](console-loses-nothing.md)
 - [Releases never mix in silence](one-protocol.md)
+- [Plain pages, and the port's next holder](plain-pages.md)
 
 ## Gathers and scatters
 
@@ -327,6 +337,10 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Review of the tests that changed with the log's home](review-one-home.md)
 - [Review of the tests that the testers changed](review-testers-changes.md)
 - [The record check after the rules against losses](record-check-of-the-rules.md)
+- [Every cap that drops its oldest item](caps-that-drop-the-oldest.md)
+- [Which caps drop their oldest item](caps-that-drop-their-oldest.md)
+- [A test of the cadence passed by its seed](lucky-seed-of-gathering.md)
+- [Comparing each kind of solver with its plain twin](twins-of-steered-solvers.md)
 
 ## Saltmarsh
 

@@ -1,7 +1,7 @@
 # The bugs
 
-Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossible, 4 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, those from 700 came from testing release cdf9a99a, and those from 1600 from testing 0.3.0. Fixes were tested too, and caused
+some of them. Of 1,042: 941 fixed, 63 partly fixed, 17 open, 16 shown to be impossible, 5 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -38,7 +38,6 @@ some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossi
 | [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
 | [708](bug-708-scatter-edges-unchecked.md) | partly fixed | A scatter's integral was not checked along a polygon, or in a part of its array |
 | [717](bug-717-resume-a-deletion-behind.md) | partly fixed | A resume between two cycles wrote to the wrong object |
-| [719](bug-719-slow-rank-taken-for-stuck.md) | shown to be impossible | A handler's error ends the job if another rank is only slow |
 | [745](bug-745-last-steps-lacking-unnamed.md) | partly fixed | Series and alarms didn't name the last steps that they lacked |
 | [756](bug-756-resume-loses-a-tracks-steps.md) | partly fixed | A resume lost a track's earlier steps |
 | [762](bug-762-resume-from-text-checkpoint-refused.md) | partly fixed | A resume from a text checkpoint is stopped at a write by id |
@@ -52,14 +51,14 @@ some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossi
 | [874](bug-874-tunnels-next-holder-gets-a-key.md) | partly fixed | The next holder of a closed tunnel's port was sent a live session key |
 | [875](bug-875-untold-gateway-takes-a-revoked-token.md) | shown to be impossible | A gateway that couldn't be told takes a revoked token |
 | [876](bug-876-tile-addresses-and-folders-are-secrets.md) | shown to be impossible | A tile address and the run's folder give their rights to whoever has them |
-| [883](bug-883-sign-out-misses-other-addresses.md) | shown to be impossible | **Sign out** leaves tabs at another gateway signed in |
+| [883](bug-883-sign-out-misses-other-addresses.md) | partly fixed | **Sign out** leaves tabs at another gateway signed in |
 | [911](bug-911-needless-moves-when-all-are-slow.md) | partly fixed | Agents and clients moved though all ways were equally slow |
 | [940](bug-940-stock-writes-overrun-uneven-ranks.md) | partly fixed | Stock writes pass the budget if uneven ranks never call `agree` |
 | [942](bug-942-one-gauge-overruns-short-steps.md) | partly fixed | One gauge passes the budget at steps of 2 ms |
 | [943](bug-943-a-stop-is-charged-to-steering.md) | partly fixed | The time for which a node is stopped is charged to steering |
 | [947](bug-947-a-large-array-holds-up-later-commands.md) | partly fixed | One large array holds up everybody's later commands |
-| [955](bug-955-stateless-requests-mix-steps.md) | shown to be impossible | Plain HTTP can show an older step on a new connection, and a GIS's cache can mix tiles' steps |
-| [976](bug-976-tabs-at-two-gateways-reorder.md) | shown to be impossible | Commands from tabs at two gateways can apply in reverse |
+| [955](bug-955-stateless-requests-mix-steps.md) | partly fixed | Plain HTTP can show an older step on a new connection, and a GIS's cache can mix tiles' steps |
+| [976](bug-976-tabs-at-two-gateways-reorder.md) | partly fixed | Commands from tabs at two gateways can apply in reverse |
 | [1001](bug-1001-a-series-makes-ranks-meet.md) | partly fixed | One series added 64% to uneven ranks that never call `agree` |
 | [1004](bug-1004-one-request-lengthens-one-step.md) | shown to be impossible | One dear request lengthens one step by more than 5% |
 | [1030](bug-1030-crowd-starves-its-own-token.md) | partly fixed | A crowd of connections starved other clients on its token |
@@ -73,19 +72,42 @@ some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossi
 | [1095](bug-1095-closing-with-no-checkpoint.md) | shown to be impossible | No resume can pass a closing whose checkpoint was never written |
 | [1230](bug-1230-writes-take-the-queries-budget.md) | partly fixed | Each write's reduction took the standard load's margin |
 | [1262](bug-1262-unannounced-write-of-a-failed-handler.md) | partly fixed | A failed C handler's write stayed, and `changed` was empty |
-| [1264](bug-1264-interrupted-command-has-no-ticket.md) | partly fixed | An interrupted command had no ticket, and applied all the same |
-| [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | partly fixed | A pause is `applied`, but the run goes on while a series' reaction raises |
 | [1309](bug-1309-sound-move-needs-the-word.md) | shown to be impossible | A move that loses nothing can need `--accept-loss` |
 | [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | shown to be impossible | A client that keeps asking, on an overloaded token, sees few steps |
-| [1405](bug-1405-large-tracks-forgotten-together.md) | fixed | Many or large forgotten tracks can lose their final maps |
-| [1414](bug-1414-early-checkpoint-shifts-records.md) | fixed | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
 | [1522](bug-1522-five-older-limits-are-missed.md) | tried and failed | Five limits of release 8e48277's tests are missed |
 | [1523](bug-1523-no-last-step-without-last.md) | shown to be impossible | If a solver passes no `last`, its last step can't be queried |
 | [1524](bug-1524-tokens-of-an-old-folder-are-in-doubt.md) | shown to be impossible | The tokens of a folder from before 8e48277 are refused until they are adopted |
 | [1525](bug-1525-dear-record-is-thinned-late.md) | tried and failed | A record that makes uneven ranks meet is thinned only after 15 to 30 s |
 | [1540](bug-1540-acked-handlers-wait-for-spaced-batches.md) | partly fixed | Acked handlers wait long once batches come seconds apart |
 | [1541](bug-1541-untimed-reactions-refuse-timetables.md) | open | A cheap reaction that has never run gets ordinary schedules rejected |
-| [1560](bug-1560-closed-branch-lacks-its-last-step.md) | partly fixed | A closed branch lacks the step at which it stood |
+| [1707](bug-1707-proposal-that-mends-the-state.md) | open | A proposal that changes the state can make a replay differ |
+| [1710](bug-1710-calls-that-rank-0-lacks.md) | open | A checkpoint lacks the queued calls of an object that rank 0 has not declared |
+| [1713](bug-1713-drifting-ranks-rest-through-longer-steps.md) | open | Uneven ranks with no reduction can't end their rests early |
+| [1759](bug-1759-polygon-loses-its-source.md) | partly fixed | An array that was added over a polygon lost a sixth of itself, and was `applied` |
+| [1762](bug-1762-thin-strip-on-long-cells.md) | tried and failed | On very long cells, a short strip with holes is `applied` |
+| [1809](bug-1809-folder-that-goes-back-whole.md) | partly fixed | A folder that had gone back whole passed for the newest |
+| [1867](bug-1867-untimed-branch-stands-a-step-late.md) | open | A branch with `until_time` stands one step late if only `publish` is given the time |
+| [1868](bug-1868-input-that-acts-later.md) | open | A branch from the beginning is not refused for an input that acts only after its first step |
+| [1912](bug-1912-bmi-marks-written-back.md) | partly fixed | Any write to a BMI field wrote `get_value`'s marks into the model |
+| [1925](bug-1925-end-broadcasts-without-room.md) | partly fixed | The run's end gave every rank a large array with no look at the memory limit |
+| [1959](bug-1959-a-tracks-oldest-maps-are-written-over.md) | open | A track's maps are written over after 1,024 multiples |
+| [1961](bug-1961-clocks-that-differ-lose-a-map-by-time.md) | open | Ranks whose clocks differ can lose a map by time |
+| [1962](bug-1962-closing-with-no-room-loses-a-lent-field.md) | open | With no room for a copy, `close()` loses a lent field from the last step |
+| [2004](bug-2004-console-misleads-in-small-ways.md) | partly fixed | The console left several things to be misread |
+| [2006](bug-2006-missing-point-empties-a-record.md) | partly fixed | A record of listed points kept nothing while one was missing |
+| [2055](bug-2055-hooks-see-the-last-steps-diagnostics.md) | partly fixed | Hooks that use what the proposal works out see the last step's values |
+| [2056](bug-2056-stale-arrays-at-the-last-step.md) | open | A solver that leaves only its arrays stale at the last step shows old values |
+| [2100](bug-2100-full-etcd-leaves-commands-in-doubt.md) | partly fixed | At etcd's quota, commands stayed in doubt and were not refused |
+| [2101](bug-2101-finished-forcing-is-listed-after-a-restart.md) | partly fixed | A gateway that had just started listed a finished forcing as active |
+| [2203](bug-2203-branch-keeps-applied.md) | partly fixed | In a what-if, a write that now lost a sixth stayed `applied` |
+| [2204](bug-2204-edge-over-land.md) | partly fixed | An array whose edge lay over land was `partial` |
+| [2280](bug-2280-bmi-branch-misreads-swapped-arrays.md) | partly fixed | A BMI branch misread big-endian arrays |
+| [2283](bug-2283-bmi-write-skips-set-value.md) | partly fixed | A write to a BMI field skipped the model's `set_value` |
+| [2320](bug-2320-sound-reaction-is-failed.md) | partly fixed | A sound reaction that ends with the old values fails its command |
+| [2321](bug-2321-six-steps-at-a-cadence-of-three.md) | open | At a cadence of three, a command can apply six steps after its ack |
+| [2500](bug-2500-restart-hides-a-hung-run.md) | open | A gateway's restart hides a hung run from the health check |
+| [2501](bug-2501-branch-copies-half-a-checkpoint.md) | open | A branch copies a checkpoint that is half deleted |
+| [2502](bug-2502-unclosed-ended-run-prints-tracebacks.md) | open | A script that doesn't close `livesteer.open` prints tracebacks as it exits |
 
 ## Fixed
 
@@ -616,6 +638,7 @@ some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossi
 | [715](bug-715-repeat-after-a-restore-applies-twice.md) | fixed | A repeated HTTP command applied twice after a restore |
 | [716](bug-716-restore-reuses-indices.md) | fixed | After a restore, an old ack stood for another's command |
 | [718](bug-718-revisions-overwritten.md) | fixed | Revised outcomes were lost while a gateway was away |
+| [719](bug-719-slow-rank-taken-for-stuck.md) | fixed | A handler's error ends the job if another rank is only slow |
 | [720](bug-720-longjmp-skips-destructors.md) | fixed | A call that fails in a C++ callback skips its destructors |
 | [721](bug-721-setter-with-no-patches.md) | fixed | With a setter, `edit` failed on a rank that had no patches |
 | [722](bug-722-put-back-after-deep-coarsening.md) | fixed | After a deep coarsening, a gather that was put back left cells on its edge alone |
@@ -819,8 +842,10 @@ some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossi
 | [1260](bug-1260-series-end-value-not-held.md) | fixed | A solver that uses its input up got 0 after a series' last point |
 | [1261](bug-1261-c-bool-argument-unreadable.md) | fixed | A C handler couldn't read a bool argument that only its default declared |
 | [1263](bug-1263-bmi-resume-forgets-updates.md) | fixed | `bmi --resume` forgot `--updates`, and moved commands in time |
+| [1264](bug-1264-interrupted-command-has-no-ticket.md) | fixed | An interrupted command had no ticket, and applied all the same |
 | [1265](bug-1265-bmi-series-refused-in-silence.md) | fixed | Nobody was told that a BMI model refused a series' values |
 | [1266](bug-1266-series-rounds-a-whole-parameter.md) | fixed | A series of parameters rounded a 64-bit seed |
+| [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | fixed | A pause is `applied`, but the run goes on while a series' reaction raises |
 | [1268](bug-1268-reactions-edit-misses-the-setter.md) | fixed | With a setter, what a reaction writes through `edit` is lost |
 | [1269](bug-1269-refused-series-holds-back-other-inputs.md) | fixed | A series that a BMI model refuses holds back its other inputs |
 | [1300](bug-1300-damaged-records-read-as-sound.md) | fixed | Damaged records were read as sound |
@@ -841,6 +866,7 @@ some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossi
 | [1402](bug-1402-outage-over-a-deletion.md) | fixed | An outage across a deletion lost the records that the nodes had kept |
 | [1403](bug-1403-late-firing-breaks-every-resume.md) | fixed | A plain resume fired an alarm ahead of a confirmed command, and then every resume failed |
 | [1404](bug-1404-final-maps-lost-in-a-resume.md) | fixed | Forgotten tracks lost their final maps in a resume, or through two gateways |
+| [1405](bug-1405-large-tracks-forgotten-together.md) | fixed | Many or large forgotten tracks can lose their final maps |
 | [1406](bug-1406-alarm-forgets-its-missed-steps.md) | fixed | An alarm forgot that it had missed steps |
 | [1407](bug-1407-series-of-a-record-not-begun.md) | fixed | While a resume caught up, `series` read a record that had not begun |
 | [1408](bug-1408-what-if-changes-the-past-before-its-skip.md) | fixed | A skip changed the past before the skipped command |
@@ -849,6 +875,7 @@ some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossi
 | [1411](bug-1411-skipped-forget-leaves-a-dead-alarm.md) | fixed | Skipping the `forget` that had overtaken a firing left an alarm that never acted |
 | [1412](bug-1412-orders-lack-a-confirmed-order.md) | fixed | After everything was killed, `orders()` lacked the last confirmed orders |
 | [1413](bug-1413-resume-hides-rows-that-were-shown.md) | fixed | A resume's gaps hide rows that an earlier attempt had shown |
+| [1414](bug-1414-early-checkpoint-shifts-records.md) | fixed | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
 | [1415](bug-1415-second-resume-from-a-replays-checkpoint.md) | fixed | A second resume from a replay's checkpoint brings a skipped command's rows back |
 | [1416](bug-1416-left-out-node-is-not-recalled.md) | fixed | A resume on fewer nodes, during an outage, loses the nodes' records |
 | [1417](bug-1417-final-map-lacks-a-closing.md) | fixed | A final map lacks a command that applied after the last `publish` |
@@ -877,5 +904,153 @@ some of them. Of 867: 790 fixed, 49 partly fixed, 4 open, 20 shown to be impossi
 | [1520](bug-1520-mended-flags-are-still-blamed.md) | fixed | Sums were refused for ghost flags that had been mended |
 | [1521](bug-1521-tracks-pay-for-a-records-audit.md) | fixed | Tracks were stopped for the waits of a record on another mesh |
 | [1526](bug-1526-trials-share-mpichs-memory.md) | fixed | Two trials that started together shared MPICH's memory |
+| [1560](bug-1560-closed-branch-lacks-its-last-step.md) | fixed | A closed branch lacks the step at which it stood |
 | [1590](bug-1590-new-connection-gets-an-older-map.md) | fixed | A new connection got the map before the one that was due |
 | [1592](bug-1592-dead-run-keeps-old-debts.md) | fixed | Commands that had applied could shut a dead run to all others |
+| [1600](bug-1600-stalls-become-debt.md) | fixed | A host's stalls became a user's debt, which refused their gather |
+| [1601](bug-1601-gather-needs-a-second-frame.md) | fixed | A gather waited minutes for a second lasting frame |
+| [1602](bug-1602-clients-ask-twice.md) | fixed | Clients asked twice wherever answers are seconds apart |
+| [1603](bug-1603-edits-end-the-cadence.md) | fixed | Edits of lent arrays set the cadence back to 1 |
+| [1604](bug-1604-one-stall-ends-frames.md) | fixed | One stall ended frames for minutes |
+| [1605](bug-1605-doubt-through-an-overload.md) | fixed | A command stayed in doubt for as long as gateways had no room |
+| [1606](bug-1606-partial-replies-silence-a-gateway.md) | fixed | Partial replies silenced a gateway, so that its stations dropped it |
+| [1607](bug-1607-agents-leave-live-stations.md) | fixed | Agents left stations that were no worse than others |
+| [1608](bug-1608-line-beside-a-polygon.md) | fixed | A write dropped a layer's lines if it also had a polygon |
+| [1609](bug-1609-edge-across-longitude-180.md) | fixed | A levee across longitude 180 was built everywhere else |
+| [1610](bug-1610-stub-refuses-a-layer.md) | fixed | A stub or a missing height refused a whole layer |
+| [1611](bug-1611-units-in-a-legend.md) | fixed | A forcing file's legend said minutes, and it was followed as seconds |
+| [1612](bug-1612-repeated-json-name.md) | fixed | A gauge with a repeated name replaced its namesake |
+| [1613](bug-1613-http-repeat-of-a-large-array.md) | fixed | The repeat of an applied HTTP write was called "not logged" |
+| [1614](bug-1614-subscription-sorts-gauges.md) | fixed | A WebSocket subscription sorted its named gauges |
+| [1615](bug-1615-shell-kept-with-an-option.md) | fixed | `livesteer kept` failed for any option after its name |
+| [1616](bug-1616-step-from-before-an-action.md) | fixed | A reply could be from before a confirmed action |
+| [1617](bug-1617-stored-map-without-nodes.md) | fixed | A gateway that outlived the nodes refused their stored maps |
+| [1618](bug-1618-subscription-ends-at-a-death.md) | fixed | A subscription ended at a rank's death, though the run was restarted |
+| [1619](bug-1619-late-subscriber-is-early.md) | fixed | A second subscriber's first interval was too short |
+| [1620](bug-1620-search-misses-a-second-system.md) | fixed | A search of the history by place missed a projected mesh's writes |
+| [1621](bug-1621-maps-of-a-deleted-mesh.md) | fixed | A new client could not read the stored maps of a deleted mesh |
+| [1622](bug-1622-foreign-spreadsheet-errors.md) | fixed | A forcing row whose time was a spreadsheet's error was dropped |
+| [1623](bug-1623-paused-frame-names-edited-rows.md) | fixed | A paused step showed rows that the solver was still writing |
+| [1624](bug-1624-audit-follows-a-stale-reference.md) | fixed | Near the memory limit, the audit blamed a sound solver, or ended it |
+| [1625](bug-1625-kept-expression-takes-gigabytes.md) | fixed | An expression on a kept map took gigabytes of a gateway |
+| [1626](bug-1626-totals-hold-up-all-maps.md) | fixed | One user's `totals` held up everybody's kept views and contours |
+| [1627](bug-1627-searches-keep-their-names.md) | fixed | Searches of the history filled a gateway's memory |
+| [1628](bug-1628-additions-freeze-the-parent.md) | fixed | A branch's additions froze its parent's gateway, or timed out |
+| [1629](bug-1629-resume-scans-its-backlog.md) | fixed | A resume scanned all of its remaining commands at every step |
+| [1630](bug-1630-lack-of-memory-blames-the-query.md) | fixed | A passing lack of memory ended a subscription for good |
+| [1631](bug-1631-hook-undoes-a-handlers-edit.md) | fixed | `on_access` undid a handler's edit, which was `applied` |
+| [1700](bug-1700-shrinking-field-makes-replies-stale.md) | fixed | A reply named a new step, and held values up to 11 steps old |
+| [1701](bug-1701-write-after-a-regrid-lands-on-another-patch.md) | fixed | After a reaction had regridded, a write landed on another patch |
+| [1702](bug-1702-last-step-keeps-the-old-layout.md) | fixed | The run's last step was kept with the layout from before its `apply` |
+| [1703](bug-1703-write-lands-in-the-array-from-before-a-set.md) | fixed | A write went to the array that its field had before a `set` |
+| [1704](bug-1704-where-sees-a-field-from-before-a-write.md) | fixed | A `where` tested a computed field as it was before the step's earlier writes |
+| [1705](bug-1705-failed-command-blamed-for-the-proposals-edit.md) | fixed | A failed command was blamed for the proposal's `edit`, and a resume was then refused |
+| [1706](bug-1706-taken-back-write-leaves-a-trace.md) | fixed | A write that ran ahead and was taken back left a trace in another field |
+| [1708](bug-1708-request-check-misses-an-earlier-request.md) | fixed | A request's check didn't see the calls before it, and a resume was then refused |
+| [1709](bug-1709-queued-calls-lost-at-a-checkpoint.md) | fixed | Calls that were still in a request's queue at a checkpoint were `applied`, and lost in a resume |
+| [1711](bug-1711-alarms-action-waits-for-the-cadence.md) | fixed | Under a cadence, an alarm's action came up to 44 steps late, and a near schedule could be too late |
+| [1712](bug-1712-rests-outlast-longer-steps.md) | fixed | With no reduction, rests outlasted steps that grew longer |
+| [1714](bug-1714-fields-that-fill-one-buffer.md) | fixed | Fields whose functions filled one buffer showed each other's values |
+| [1715](bug-1715-writing-ignores-a-subclass-view.md) | fixed | `writing` and `release` ignored a view of a subclass |
+| [1716](bug-1716-record-counts-covered-cells.md) | fixed | A record or an alarm counted covered cells once levels were added |
+| [1717](bug-1717-series-on-the-newest-coordinates.md) | fixed | A series put old maps on the newest coordinates |
+| [1718](bug-1718-track-ignores-a-later-mask.md) | fixed | A track and a definition ignored a mask that was declared later |
+| [1719](bug-1719-query-waits-after-steps-grow.md) | fixed | After steps grew longer, a lone query waited for up to 10 s |
+| [1750](bug-1750-bare-index-overwrites-a-schedule.md) | fixed | A command that was based on a bare index overwrote another user's scheduled write |
+| [1751](bug-1751-basis-without-an-attempt-outlives-a-restore.md) | fixed | A basis from the shell or HTTP passed, though a restore had given its index to another command |
+| [1752](bug-1752-forcing-ended-behind-a-rejected-command.md) | fixed | A plain `set` ended another user's forcing, behind a command that was then rejected |
+| [1753](bug-1753-basis-older-than-the-listed-schedules.md) | fixed | A basis was not tested against schedules and forcings that the log no longer listed |
+| [1754](bug-1754-old-extremes-have-narrow-boxes.md) | fixed | An old entry with `resample="max"` had too narrow a box |
+| [1755](bug-1755-restored-log-forgets-what-acts.md) | fixed | After a restore from a backup older than the checkpoint, the log listed the wrong forcings |
+| [1756](bug-1756-handler-passes-a-running-forcing.md) | fixed | A solver's own command with a basis passed another user's running forcing |
+| [1757](bug-1757-failed-group-hides-a-forcing.md) | fixed | A group that failed before its `set` hid a running forcing |
+| [1758](bug-1758-scheduled-group-holds-too-much.md) | fixed | A scheduled group of over 16 writes held the places between them |
+| [1760](bug-1760-fine-source-is-rounded-away.md) | fixed | A fine array was added to a float32 field, changed no cell, and was `applied` |
+| [1761](bug-1761-extremes-skip-the-seam.md) | fixed | `resample="max"` left a wall along the common edge of two polygons |
+| [1763](bug-1763-group-half-applies-before-a-bad-gather.md) | fixed | A group of built-in writes applied in part, if a later gather's `patches` didn't fit its `values` |
+| [1764](bug-1764-float32-at-its-limit.md) | fixed | A float32 field that had stopped at its limit could not be put back |
+| [1765](bug-1765-lines-stall-a-deep-mesh.md) | fixed | A write along lines stalled a deeply refined solver for 20 s |
+| [1766](bug-1766-skipped-write-still-conflicts.md) | fixed | In a branch, a write that was skipped still raised `Conflict` |
+| [1800](bug-1800-take-over-leaves-its-parent-open.md) | fixed | A take-over left its parent's log open |
+| [1801](bug-1801-revoking-in-the-parent-revokes-nothing.md) | fixed | Revoking in a run's old folder revoked nothing |
+| [1802](bug-1802-frozen-job-saves-after-a-restore.md) | fixed | A frozen job wrote checkpoints after its run was restored elsewhere |
+| [1803](bug-1803-three-runs-that-could-not-be-taken-over.md) | fixed | A lost array, a lost host or gateways' own disks ruled out a take-over |
+| [1804](bug-1804-killed-take-over-cannot-be-run-again.md) | fixed | A take-over that was killed near its end could not be run again |
+| [1805](bug-1805-outcomes-change-after-a-take-over.md) | fixed | Each resume of a branch could change outcomes that it had confirmed |
+| [1806](bug-1806-ended-run-is-called-unreachable.md) | fixed | A run that had ended was called unreachable |
+| [1807](bug-1807-health-passes-after-a-reboot.md) | fixed | The health check passed for a dead run, and the status for lost records |
+| [1808](bug-1808-level-copy-lacks-the-homes-records.md) | fixed | A copy took the log over without the home's newest records and tracks |
+| [1810](bug-1810-roles-leave-before-the-gateway-returns.md) | fixed | A node's roles did not wait for a frozen gateway |
+| [1850](bug-1850-alarm-never-acts-in-a-forecast.md) | fixed | An alarm never acted in a branch that ran ahead of its parent |
+| [1851](bug-1851-resume-from-a-what-ifs-checkpoint.md) | fixed | A run resumed from its what-if's checkpoint |
+| [1852](bug-1852-branch-stops-short-of-its-time.md) | fixed | A branch stood before its time, and gave the previous interval's map |
+| [1853](bug-1853-branch-loses-its-final-maps-to-debt.md) | fixed | A branch's tracks were stopped for their cost at its very end |
+| [1854](bug-1854-branch-outruns-its-gateway.md) | fixed | A branch outran its gateway, so its alarms acted late and its results were cut short |
+| [1855](bug-1855-branch-by-time-inherits-one-later-command.md) | fixed | A branch with shorter steps applied one command from beyond its end |
+| [1856](bug-1856-branch-of-a-branch-takes-no-command.md) | fixed | A look back at a what-if never applied a command |
+| [1857](bug-1857-abandoned-checkpoint-stays-listed.md) | fixed | Branches picked a checkpoint of an abandoned attempt |
+| [1858](bug-1858-branch-after-a-save-lacks-a-map.md) | fixed | A branch that was made straight after a save lacked kept maps |
+| [1859](bug-1859-look-back-refuses-commands.md) | fixed | A look back at a what-if refused commands after its end |
+| [1860](bug-1860-kept-maps-lost-in-a-sound-run.md) | fixed | A sound run lost half of its kept maps |
+| [1861](bug-1861-additions-and-firings-evicted.md) | fixed | A branch forgot its additions and firings after 16,384 scheduled actions |
+| [1862](bug-1862-failed-comparison-counts-as-a-match.md) | fixed | A branch that could not be compared with its parent ran as if it matched |
+| [1863](bug-1863-addition-misses-an-object-declared-again.md) | fixed | An addition missed an object that was later declared again |
+| [1864](bug-1864-routine-backup-loses-kept-maps.md) | fixed | A second backup to one file lost maps that the first had |
+| [1865](bug-1865-full-store-hides-an-alarm.md) | fixed | A full store dropped an outage's steps before an alarm was tested on them |
+| [1866](bug-1866-look-back-lacks-the-commands-of-its-step.md) | fixed | A branch that stood beyond `until_step` lacked that step's commands |
+| [1900](bug-1900-proposal-overwrites-dt.md) | fixed | In C and Fortran, trial proposals overwrote the solver's `dt` |
+| [1901](bug-1901-amr-ends-at-first-output-time.md) | fixed | An `Amr` code ended at its first output time, with status 0 |
+| [1902](bug-1902-amrex-undoes-assignments.md) | fixed | The AMReX adaptor undid a solver's assignments to parameters |
+| [1903](bug-1903-amrex-lists-unfinished-checkpoint.md) | fixed | An AMReX checkpoint was listed before it was whole |
+| [1904](bug-1904-amr-checkpoint-named-too-soon.md) | fixed | A kill could spoil an `Amr` code's newest checkpoint |
+| [1905](bug-1905-amrex-misreads-own-file.md) | fixed | An AMReX restart misread the adaptor's own file |
+| [1906](bug-1906-amrex-moving-window.md) | fixed | The AMReX adaptor answered for the places where a moving domain had been |
+| [1907](bug-1907-refine-on-static-grids.md) | fixed | `refine` was applied in an `Amr` code that never regrids |
+| [1908](bug-1908-bmi-branch-copies-views.md) | fixed | A BMI branch lost the views of masked arrays |
+| [1909](bug-1909-bmi-resume-stops-again.md) | fixed | A BMI run that had been stopped could not be resumed |
+| [1910](bug-1910-failed-write-takes-effect.md) | fixed | A failed write to a BMI model took effect at its next update |
+| [1911](bug-1911-bmi-output-grows.md) | fixed | A BMI output that grew ended the job |
+| [1913](bug-1913-failed-series-goes-on.md) | fixed | A `follow` that had failed went on setting its parameter |
+| [1914](bug-1914-bmi-grid-moves.md) | fixed | A BMI grid that moved was read and written at its first places |
+| [1915](bug-1915-foreign-pickle.md) | fixed | A BMI branch ran code from another user's pickle |
+| [1916](bug-1916-tensor-unresizable.md) | fixed | Reading a PyTorch tensor made it unresizable |
+| [1917](bug-1917-paraview-reads-hidden-cells.md) | fixed | ParaView's filters read covered and masked cells |
+| [1918](bug-1918-vtkhdf-crashes-paraview.md) | fixed | ParaView 5.11 crashed on VTKHDF files of adaptive meshes |
+| [1919](bug-1919-coarse-raster-drops-coasts.md) | fixed | A coarse raster's pixel was NaN if any finer cell under it was masked |
+| [1920](bug-1920-geotiff-shrinks-gdals-cache.md) | fixed | Saving a GeoTIFF left GDAL's cache at 64 MiB |
+| [1921](bug-1921-lazy-array-cannot-be-pickled.md) | fixed | A gather's `to_xarray()` could not be pickled after a window |
+| [1922](bug-1922-float32-rounds-out-of-range.md) | fixed | In C, a `float32` parameter was rounded out of its range |
+| [1923](bug-1923-client-crashes-at-exit.md) | fixed | A client with an open connection could crash as it exited |
+| [1924](bug-1924-bmi-branch-refused.md) | fixed | Every BMI branch from the beginning was refused |
+| [1950](bug-1950-long-outage-loses-rows.md) | fixed | A long outage, or an agent's end within one, lost records' rows |
+| [1951](bug-1951-nodes-evict-maps.md) | fixed | Nodes dropped maps that no gateway had stored |
+| [1952](bug-1952-store-evicts-final-maps.md) | fixed | The store dropped final maps by age |
+| [1953](bug-1953-unheard-loss-gives-the-map-before.md) | fixed | A map that found no room could pass for the one before |
+| [1954](bug-1954-run-ends-while-its-gateway-is-down.md) | fixed | Outcomes and the last step died with rank 0 |
+| [1955](bug-1955-last-kept-is-older-than-a-plain-read.md) | fixed | `last_kept` gave an older track than a plain read |
+| [1956](bug-1956-log-forgets-where-attempts-began.md) | fixed | The log forgot where its oldest attempts began |
+| [1960](bug-1960-cut-short-map-of-format-5-looks-whole.md) | fixed | A map that release 0.2.0 had cut short looked whole |
+| [2000](bug-2000-named-gauges-break-every-page.md) | fixed | A record of named gauges broke every console of the run |
+| [2001](bug-2001-branch-looks-like-its-parent.md) | fixed | A branch's console and files looked just like its parent's |
+| [2002](bug-2002-levee-form-loses-its-field.md) | fixed | A levee's form lost its unit, its field and its `how` |
+| [2003](bug-2003-http-replies-name-no-run.md) | fixed | Replies over HTTP and in the shell named no run |
+| [2005](bug-2005-waiting-command-refused-at-a-resume.md) | fixed | A console's command that waited through a resume was refused as too late |
+| [2050](bug-2050-fine-patches-cut-coarse-cells.md) | fixed | Sums are wrong where finer patches end inside coarser cells |
+| [2051](bug-2051-edit-of-a-reused-buffer.md) | fixed | A reaction's edit of a buffer that the getter reuses is `applied`, and lost |
+| [2052](bug-2052-stalled-status-has-an-old-time.md) | fixed | A stalled run's status has its last step beside an earlier step's time |
+| [2053](bug-2053-true-is-refused-for-a-boolean-field.md) | fixed | `set("wet", True)` is refused for a boolean field |
+| [2054](bug-2054-box-a-rounding-short-omits-the-last-faces.md) | fixed | A box that ends one ulp below the domain's edge omits the last faces |
+| [2102](bug-2102-contours-of-a-track-ignore-seen.md) | fixed | Over HTTP, the contours of a track ignored `seen` |
+| [2103](bug-2103-status-shows-an-older-budget.md) | fixed | After a restart, the status showed the budget of the run's start |
+| [2200](bug-2200-cancelled-set-swallows-a-later-one.md) | fixed | A cancelled `set` swallowed the next equal one, however much later |
+| [2201](bug-2201-forcing-titles-in-words.md) | fixed | A forcing file's title was misread if its unit had several words |
+| [2202](bug-2202-partial-write-gave-an-estimate.md) | fixed | A `partial` write's `shortfall` could report a gain for a loss |
+| [2220](bug-2220-on-access-undoes-other-changes.md) | fixed | `on_access` undid a reaction's edit, and the writes of old logs |
+| [2221](bug-2221-on-access-undoes-a-set-that-has-a-reaction.md) | fixed | `on_access` undid a `set` that had a reaction |
+| [2222](bug-2222-on-access-undoes-a-series.md) | fixed | `on_access` undid a series' value at steps that were looked at |
+| [2223](bug-2223-shared-buffer-is-missed.md) | fixed | Fields that filled one buffer could still show each other's values |
+| [2224](bug-2224-hook-that-refills-some-cells.md) | fixed | An `on_access` that refilled only some cells undid writes |
+| [2281](bug-2281-bmi-branch-joins-lazy-copies.md) | fixed | A BMI branch joined the lazy copies of a pandas table |
+| [2282](bug-2282-bmi-mapped-file-not-saved.md) | fixed | A BMI model that mapped a file could not be saved |
+| [2284](bug-2284-daemon-threads-fail-at-exit.md) | fixed | A client's daemon threads printed errors as it exited |
+| [2285](bug-2285-old-refinement-shifted.md) | fixed | An AMReX `refine` of release 0.3.0 was repeated in another place |
