@@ -187,10 +187,12 @@ class Agent:
         self._look()
 
     def _offer(self) -> None:
+        """The attempts that take no more steps here, so that the gateways know where their turns end."""
         attempt = self.frames.attempt
+        first_going = attempt if self.frames.readers and not self.has_ended else attempt + 1
         is_holder = any([it < attempt for it in finals.attempts_in(self._spill.folders)])
         holders = bits.pack(is_holder and 1 << self.cluster.nodes.index(self.node))
-        if (offers := tree.Offers(self._backlog.offers(attempt), holders)) != self._offered:
+        if (offers := tree.Offers(self._backlog.offers(first_going), holders)) != self._offered:
             self._offered = offers
             self._uplink.send(offers)
 
@@ -299,6 +301,8 @@ class Agent:
             if message.serial == tree.TURN:
                 self._backlog.keep(message, frames.readers[0].ints[control.SIZE])
                 self._keeper.tend()
+        if self.has_ended:  # This comes before the report of the end, or a gateway could think that it has all.
+            self._offer()
         # Where looks come between all boundaries that answer, they must not leave those to Python. Elsewhere such a
         # look means that queries are rare, and Python's reports then keep the gateways' idea of the step fresher.
         state = ranks.state()

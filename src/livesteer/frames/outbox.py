@@ -71,6 +71,12 @@ class Outbox:
         words = _LABEL.unpack_from(self.memory, 64 + (written - 1) % _LABELS * _LABEL.size)
         return (words[5], words[6]) if written else (-1, 0.0)
 
+    def bytes_since(self, written: int) -> int:
+        """For the rank: how much it has answered since `WRITTEN` was this."""
+        numbers = range(written, self.ints[WRITTEN])[-_LABELS:]
+        places = [_LABEL.unpack_from(self.memory, 64 + it % _LABELS * _LABEL.size)[-2:] for it in numbers]
+        return sum([end - start for start, end in places])
+
     def take(self, count: int) -> None:
         fence()
         self.ints[TAKEN] += count

@@ -152,7 +152,7 @@ class Children:
 
     def holders_of(self, attempt: int) -> list[Child]:
         """Those that may hold its answers. A resume may have left out some that had an earlier attempt's ranks."""
-        return self.current if attempt == self.attempt else list(self.by_name.values())
+        return self.current if attempt == self.attempt and self.current else list(self.by_name.values())
 
     def offers(self) -> list[tree.Offer]:
         """What the nodes within reach hold of each earlier attempt."""

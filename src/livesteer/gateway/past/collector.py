@@ -26,7 +26,7 @@ from livesteer.wire.past import Turn
 _HELD_BYTES_MAX = 256 << 20  # of the turns that are open, and again of those that wait to be finished
 _TURN_BYTES = _HELD_BYTES_MAX // 4096  # what one counts as at least
 _PATIENCE_S, _PATIENCE_S_MAX = 0.25, 4.0
-_LAST_TURNS_S = 5.0  # with no turn coming
+LAST_TURNS_S = 5.0  # with no turn coming
 RETURN_S = 2.0  # for a link that has just been lost
 _WINDOW_MIN, _WINDOW_MAX, _WINDOW_BYTES = 4, 256, 4 << 20  # of one recall
 
@@ -104,6 +104,11 @@ class Collector:
         return self._clock() - self._moved_at if self._advance() < self._heard else 0.0
 
     @property
+    def idle_s(self) -> float:
+        """How long it is since a turn was last found whole."""
+        return self._clock() - self._moved_at
+
+    @property
     def is_heard(self) -> bool:
         """Whether the ranks have taken no turn after the last that is whole, but for those that are on their way."""
         is_lacking = self._advance() < self._heard and (self._run_state.is_idle or self.stalled_s > 4 * _PATIENCE_S)
@@ -118,7 +123,7 @@ class Collector:
 
     def take(self, message: tree.Answers) -> None:
         (recall, number), mark = message.asked, message.mark
-        if message.attempt != self._attempt or not mark:
+        if message.attempt != self._attempt or not mark or (self._everyone and not recall):
             return
         if recall:
             self._recalled_bytes += 1 + sum(map(len, message.records))
@@ -157,7 +162,7 @@ class Collector:
                 moved_at = self._clock()
             elif not self._run_state.is_whole:
                 raise Unavailable("not every rank is heard")
-            elif self._clock() > moved_at + _LAST_TURNS_S:
+            elif self._clock() > moved_at + LAST_TURNS_S:
                 return
             else:
                 self._heard = max(self._heard, end)  # This has them recalled.
@@ -167,16 +172,16 @@ class Collector:
 
         `hear_nodes` returns once they have answered a question, and so have sent what they were asked for before.
         """
-        run_state, settled, deadline = self._run_state, self.settled, self._clock() + _LAST_TURNS_S
+        run_state, settled, deadline = self._run_state, self.settled, self._clock() + LAST_TURNS_S
         self._doubt()
         while self._clock() < deadline:
             if settled != (settled := self.settled) and not self._is_followed:
-                deadline = self._clock() + _LAST_TURNS_S
+                deadline = self._clock() + LAST_TURNS_S
             if not run_state.is_whole:
                 if run_state.heard == run_state.everyone > 0 and run_state.dead and not run_state.published:
                     return
                 if not run_state.settled:
-                    deadline = self._clock() + _LAST_TURNS_S
+                    deadline = self._clock() + LAST_TURNS_S
                 elif self._clock() > run_state.shrunk_at + RETURN_S:
                     return
             elif self._has_all:

@@ -10,9 +10,11 @@ import numpy as np
 
 from livesteer.gateway.past.book import Book
 from livesteer.gateway.past.collector import Answered
+from livesteer.gateway.past.run_position import RunPosition
 from livesteer.gateway.run_state import RunState
+from livesteer.model.catalogue import query_key
 from livesteer.model.entries import ALARM, Command
-from livesteer.model.errors import BadRequest
+from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import VIEW_ERRORS, Plan, blame
 from livesteer.model.witnesses import parts_of
@@ -40,15 +42,19 @@ class _Planned(NamedTuple):
 class Finisher:
     """`on_alarm` is given each alarm's command and value, and says whether that is beyond its limit."""
 
-    def __init__(self, book: Book, run_state: RunState, on_alarm: Callable[[Command, Any], bool]) -> None:
+    def __init__(
+        self, book: Book, run_state: RunState, on_alarm: Callable[[Command, Any], bool], stored: RunPosition
+    ) -> None:
         self.lacks: dict[int, str] = {}  # by order: why it had no reply when it was last due, or just before
         self.specs: dict[str, ObjectSpec] = {}  # of the objects that have been asked about
         self._book, self._run_state, self._on_alarm = book, run_state, on_alarm
+        self._stored = stored
         self._plans: dict[int, _Planned] = {}
         self._left_out: dict[int, int] = {}  # the monitors that the last turn left out, each with its step
         self.answered = Reach()  # the step of the last turn
 
     async def finish(self, turn: Answered) -> Turn:
+        """Raises Unavailable if it has yet to hear of a monitor or of its object."""
         answers = batches.split([batches.join(turn.records)])
         roll, dues, count = codec.decode(answers[unattended.ROLL].partials[0]), [], 0
         left_out = {}
@@ -89,6 +95,8 @@ class Finisher:
             data = codec.encode(result)
             return data if len(data) <= RESULT_BYTES_MAX else batches.too_large(len(data), RESULT_BYTES_MAX)
         except VIEW_ERRORS as error:
+            if isinstance(error, Unavailable) and not self._run_state.published:
+                raise
             return str(error)[:500] if isinstance(error, BadRequest) else blame("its view raised", error)
 
     def _finish(self, index: int, args: dict[str, Any], answers: dict[int, batches.Answer]) -> dict[str, Any]:
@@ -103,7 +111,10 @@ class Finisher:
 
     def _plan(self, index: int, args: dict[str, Any], answers: dict[int, batches.Answer]) -> _Planned:
         """For the declaration that the ranks had at that turn, which may have been long ago."""
-        for spec, key in self._run_state.former_specs(args["object"]):
+        declared = self._run_state.former_specs(args["object"])
+        if not self._run_state.published:
+            declared += [(it, query_key(it)) for it in self._stored.objects if it.name == args["object"]]
+        for spec, key in declared:
             if unattended.number_of(index, key) in answers and args["view"] in spec.views:
                 self.specs[spec.name] = max(spec, self.specs.get(spec.name, spec), key=lambda it: it.incarnation)
                 break

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from livesteer.gateway.past.alarms import Alarms
 from livesteer.gateway.past.book import Book, Placed
-from livesteer.gateway.past.collector import RETURN_S, Collector
+from livesteer.gateway.past.collector import LAST_TURNS_S, RETURN_S, Collector
 from livesteer.gateway.past.coverage import Coverage
 from livesteer.gateway.past.finishing import LEFT_OUT, Finisher
 from livesteer.gateway.past.run_position import RunPosition
@@ -41,6 +41,7 @@ _DRAIN_S = 1.0  # A read waits this long for steps that are on their way.
 _LOG_S = 0.5  # A read that can do without the log waits this long for it.
 _STALLED_S = 2.0
 _LAST_TURNS_S_MAX = 25.0
+_HOLD_S = 1.0  # A branch's rank 0 looks for SIGTERM only between two requests, so none is held much longer.
 TIME_MAX = 1e100
 _BACKLOG_MIN = 4096  # turns, from which the status names them
 _NAMED_MAX = 5  # records in one problem
@@ -67,9 +68,11 @@ class Past:
         self.coverage = Coverage(log, self._run_state, self.run_position)
         self.book = Book(log, self.run_position, self.coverage)
         self.put, self.get = self.copies.put, self.copies.get
-        self._finisher = Finisher(self.book, self._run_state, lambda *seen: self._alarms.notice(*seen))
+        self._finisher = Finisher(
+            self.book, self._run_state, lambda *seen: self._alarms.notice(*seen), self.run_position
+        )
         self.collector = Collector(index, children, self._run_state, self.copies, self._finisher.finish)
-        finisher = Finisher(self.book, self._run_state, lambda *seen: self._alarms.notice(*seen))
+        finisher = Finisher(self.book, self._run_state, lambda *seen: self._alarms.notice(*seen), self.run_position)
         self.leftovers = Collector(
             index, children, self._run_state, self.copies, finisher.finish
         )  # of earlier attempts
@@ -121,9 +124,10 @@ class Past:
         """Store a branch's rows, and test its alarms, up to where its ranks wait. Returns the newest firing's index."""
         run_state, book = self._run_state, self.book
         try:
-            async with asyncio.timeout(_LAST_TURNS_S_MAX):
+            async with asyncio.timeout(_HOLD_S):
                 while not (run_state.is_whole and run_state.attempt == ranks.attempt):
                     await asyncio.sleep(_SOON_S)
+            async with asyncio.timeout(LAST_TURNS_S + _HOLD_S):
                 await self.collector.take_until(ranks.turns)
                 await book.follow_log()
                 while set(ranks.alarms).difference([it.index for named in book.by_name.values() for it in named]):
@@ -143,6 +147,9 @@ class Past:
         if self.copies.problem and self.copies.unwritten:
             return {"the records": self.copies.problem}
         is_due = self._has_records and run_state.published and self._collected != (run_state.attempt, run_state.heard)
+        if not is_due and self._lacks_offered:
+            is_stalled = self.collector.idle_s > LAST_TURNS_S
+            return {"the records": "the nodes hold more, and have not sent it" if is_stalled else ""}
         return {"the records": ""} if is_due else {}
 
     def shared(self) -> dict[int, int]:
@@ -313,10 +320,26 @@ class Past:
             await asyncio.wait_for(self.copies.catch_up(), _TEND_S)
         await self.collector.keep_recalling()
 
+    def _whole_offers(self) -> list[tree.Offer]:
+        """The attempts of which every rank's node is within reach."""
+        return [it for it in self._children.offers() if bits.unpack(it.ranks).bit_count() == it.size]
+
+    @property
+    def _lacks_offered(self) -> bool:
+        """Whether the nodes hold more of the attempt that has just ended. No time limit can tell that."""
+        attempt = self._run_state.attempt
+        return any(
+            [it.attempt == attempt and self.collector.settled < (attempt, it.end) for it in self._whole_offers()]
+        )
+
+    @property
+    def _are_ranks_gone(self) -> bool:
+        return self._run_state.has_no_ranks and not self._run_state.heard
+
     def _offers(self) -> list[tree.Offer]:
-        """The earlier attempts of which every rank's node is within reach, and that have yet to be recalled."""
-        whole = [it for it in self._children.offers() if bits.unpack(it.ranks).bit_count() == it.size]
-        return [it for it in whole if it.end > self._taken.get(it.attempt, 0) and it.attempt < self._run_state.attempt]
+        """The earlier attempts that have yet to be recalled. All are earlier if no node has a rank."""
+        own = math.inf if self._are_ranks_gone else self._run_state.attempt
+        return [it for it in self._whole_offers() if it.end > self._taken.get(it.attempt, 0) and it.attempt < own]
 
     def _settled(self) -> tuple[int, int]:
         """An attempt and a turn, before which alarms wait for nothing more. After an outage, offers may yet come."""
@@ -331,7 +354,10 @@ class Past:
             await asyncio.sleep(_LOOK_S)
             if not self._run_state.is_whole:
                 self._cut_off_at = self._clock()
-                continue
+                if not (self._are_ranks_gone and self._offers()):
+                    continue
+                with suppress(Unavailable):  # With no ranks, only the store says how their objects were declared.
+                    await self.run_position.load()
             for it in self._offers() if self._has_records else ():
                 if await self.leftovers.take_offer(it):
                     self._taken[it.attempt] = it.end
@@ -344,7 +370,7 @@ class Past:
             with suppress(Unavailable):
                 if not (run_state.vitals.ended or run_state.dead):
                     await self.run_position.note(self.collector.is_heard, False)
-                elif (heard := (run_state.attempt, run_state.heard)) != self._collected:
+                elif (heard := (run_state.attempt, run_state.heard)) != self._collected or self._lacks_offered:
                     await self.take_last_turns()
                     self._collected = heard
 

@@ -14,9 +14,11 @@ from collections.abc import Callable
 from math import inf
 
 from livesteer.budget import clock
-from livesteer.model.entries import ALARM, TRACK
+from livesteer.frames import outbox
+from livesteer.model.entries import ALARM, RECORD, TRACK
 from livesteer.model.errors import Unavailable, UsageError
 from livesteer.model.monitors import Monitors
+from livesteer.rank.collectives.comm import anywhere
 from livesteer.rank.monitors.monitors import Duties
 from livesteer.rank.monitors.recording import Recording
 from livesteer.tracks import interim
@@ -29,28 +31,35 @@ logger = logging.getLogger(__name__)
 
 
 class CatchingUp:
-    """`ask` is None except on rank 0. All else is alike on all ranks."""
+    """`ask` is None except on rank 0. All else but `_written` is alike on all ranks."""
 
     def __init__(
         self, attempt: int, monitors: Monitors, duties: Duties, ask: Callable[[tree.CatchUp], int] | None
     ) -> None:
         self._attempt, self._monitors, self._duties, self._ask = attempt, monitors, duties, ask
         self._published = monitors.published  # at the last wait
+        self._written = 0  # This rank's outbox had had so many answers then.
         self._has_given_up = False
         self._request: tree.CatchUp | None = None  # until a gateway has granted it
         self._firing = 0  # The ranks must hold the entries up to this one.
         self._warn_at = inf
 
     def is_due(self, has_arrived: bool) -> bool:
-        """Large maps bring it sooner, so that a rank always has room for them."""
+        """Large maps and records bring it sooner, so that a rank always has room for them. Collective."""
         if self._has_given_up or not self._monitors.revision:
             return False
         fitting = interim.WAITING_BYTES_MAX // max(self._duties[TRACK].maps_bytes, 1)
-        return has_arrived or self._monitors.published - self._published >= min(max(fitting, 1), _STEPS_MAX)
+        if has_arrived or self._monitors.published - self._published >= min(max(fitting, 1), _STEPS_MAX):
+            return True
+        recording = self._duties[Recording.name]
+        answered = recording.node.outbox.bytes_since(self._written) if recording.node else 0
+        return bool(self._monitors.of(RECORD)) and anywhere(recording.comm, answered > outbox.BYTES_MAX // _STEPS_MAX)
 
     def begin(self, step: int) -> None:
         monitors = self._monitors
         self._published, self._warn_at = monitors.published, clock.now_s() + _WARN_S
+        if node := self._duties[Recording.name].node:
+            self._written = node.outbox.ints[outbox.WRITTEN]
         if self._ask:
             alarms = [it.index for it in monitors.of(ALARM) if it.is_served and it.step < step]
             tracks = [it for it in (*monitors.live.values(), *monitors.ended.values()) if it.kind == TRACK]

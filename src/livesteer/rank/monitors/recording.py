@@ -103,6 +103,7 @@ class Recording(Duty):
         self._published: int | None = None  # The last step that was, if this attempt has had monitors since.
         self._stride = self._widest = 0  # the greatest common divisor of the gaps between those, and the greatest gap
         self._horizon = math.inf  # The next published step is expected no later.
+        self.node: Node | None = None  # It has been given the last turn's answers.
         self._turn = 0
         self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
 
@@ -184,6 +185,7 @@ class Recording(Duty):
             asked.sort(key=lambda it: it.orders[0].index)  # The oldest that needs a field pays for fetching it.
             questions = b"".join([self._ask(it, pieces_of) for it in asked]) if pieces_of else b""
             if node:
+                self.node = node
                 self._answer(node, mark, questions, roll, pieces_of)
                 self.laps.end(asked[0].orders[0].index if asked else 0)
             self._turn += 1
