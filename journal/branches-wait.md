@@ -8,7 +8,7 @@ So it outran its gateway: an action came 270 steps late, series were cut short, 
 ## What was decided
 
 At every eighth published step, and at its end, rank 0 asks a gateway to catch up. The gateway answers once it has stored every row and map so far, has tested the alarms, and has logged any firing.
-The ranks cast ballots meanwhile, as in a pause, until all hold that firing. Tracks whose maps would fill a rank's room within eight steps make the waits more frequent.
+The ranks cast ballots meanwhile, as in a pause, until all hold that firing. Tracks whose maps would fill a rank's room within eight steps make the waits more frequent, and so do [large records](bugs/bug-2241-large-records-overflow-a-branch.md).
 The wait at the end comes before the pause is shown, so a branch that is seen to stand is whole, however it was started.
 
 The wait has no time limit, like the pause at the end. With a limit, a long outage would again give a late action and a wrong what-if. SIGTERM ends it, and so does a later attempt.

@@ -114,7 +114,7 @@ def test_a_branch_that_waits_for_an_agent_soon_notices_sigterm(monkeypatch):
         assert world.job.step > held_at
 
 
-@unmet("a gateway with no ranks asks no node for its maps")
+@unmet("bug 2245: a gateway with no ranks asks no node for its maps")
 def test_the_roles_alone_store_the_maps_of_nodes_that_have_lost_their_memory():
     with World(POND) as world:
         keep(start(world), keep_every=10)
