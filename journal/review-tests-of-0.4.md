@@ -1,6 +1,6 @@
 # The tests that changed since release 0.3.0
 
-A model that had written none of these changes checked them, so the verdicts are model-labelled. It read the difference from a398f9ad of every existing file under `tests/` and `faults/`; none under `bench/` changed. No other model has checked its own edits.
+A model that had written none of these changes checked them, so the verdicts are model-labelled. It read the difference from a398f9ad of every existing file under `tests/` and `faults/`; none under `bench/` changed. The last commit that it read was 3c4edb84. No other model has checked its own edits.
 Paths are under `tests/`, except `faults/stage.py`. Files that only gained tests, or whose helpers only moved, have no row.
 
 | Test | Change | Verdict | What was done |
@@ -17,6 +17,8 @@ Paths are under `tests/`, except `faults/stage.py`. Files that only gained tests
 | `races/test_plans_and_pauses.py`, a later error | An expected failure wanted two raises; the second error is now a note of the first | As strict as one call allows. A second raise would need another step | |
 | The same, a series' error | The series starts with a good value | As strict. A new test says that a failed series doesn't run | |
 | `client/test_interruptions.py` | An expected failure wanted a ticket on asyncio's own error | Stricter: the retry must not be logged, and that passes | |
+| `races/test_carry.py` | Random bodies may not look urgent | As strict: such a body is decoded, and a log holds only real commands | |
+| `front/test_sessions.py` | Every login names its origin, and a page says that it is one | Stricter: an origin no longer makes a program a page | |
 | `log/test_conflicts.py` | Clients send until enough have conflicted | As strict: the first 25 commands of each and all assertions stay | |
 | `log/test_lineage.py` | A parent must refuse its branch's checkpoint | Stricter | |
 | `log/test_etcd.py`, `past/test_records.py` | Each has one more assertion | Stricter | |
