@@ -73,6 +73,18 @@ Each was seen once or found by reading, and has no script.
 - A branch's rank that has no agent or shared memory should stall the branch, with only a warning.
 - Agents read waiting maps in their event loop, so a run's folder that hangs may stop them.
 - A start that was delayed by 2 ms made a client change gateway in the simulator, which looks like [bug 911](bugs/bug-911-needless-moves-when-all-are-slow.md).
+- Under faults, two alarms' actions came 148 and 170 steps late. The cause was not traced.
+- The guard against an `on_access` that undoes writes asks a C solver's binders before that hook, so pointers that they cache may be stale after a handler's regrid.
+- If the solver wholly discards a change that it was handed, that step still shows it, as in 0.3.0.
+- An agent whose disk takes over 2 s at its start may give up the rows that wait there.
+- `adopt` discards the witness's evidence with no word, and a restore that reaches no old folder ignores the witness.
+- `token add` succeeds in the folder of a run that has been taken over.
+- The challenge with which a plain page seals a token is not authenticated. A port's former holder that has kept a connection alive might relay the next job's challenge, and replay the seal.
+- A gather over HTTP may get 429 where it used to join a pinned step.
+- A BMI branch declares its variables anew from the checkpoint. A scalar became an array, and an input that could not be read for a while ended a branch.
+- Forty means of a region in VTKHDF files differed from `mean(region)`, probably because a gather gives whole patches.
+- `run.save()` only times out if a BMI model can't be pickled.
+- Reading a PyTorch tensor takes 7 µs, where it took 1.6.
 
 ## Never run
 

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, those from 700 came from testing release cdf9a99a, and those from 1600 from testing 0.3.0. Fixes were tested too, and caused
-some of them. Of 1,042: 941 fixed, 63 partly fixed, 17 open, 16 shown to be impossible, 5 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 1,061: 958 fixed, 64 partly fixed, 18 open, 16 shown to be impossible, 5 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -101,12 +101,14 @@ some of them. Of 1,042: 941 fixed, 63 partly fixed, 17 open, 16 shown to be impo
 | [2101](bug-2101-finished-forcing-is-listed-after-a-restart.md) | partly fixed | A gateway that had just started listed a finished forcing as active |
 | [2203](bug-2203-branch-keeps-applied.md) | partly fixed | In a what-if, a write that now lost a sixth stayed `applied` |
 | [2204](bug-2204-edge-over-land.md) | partly fixed | An array whose edge lay over land was `partial` |
+| [2245](bug-2245-waiting-maps-need-shared-memory.md) | open | Maps on the nodes' disk wait for a resume once shared memory is gone |
 | [2280](bug-2280-bmi-branch-misreads-swapped-arrays.md) | partly fixed | A BMI branch misread big-endian arrays |
 | [2283](bug-2283-bmi-write-skips-set-value.md) | partly fixed | A write to a BMI field skipped the model's `set_value` |
+| [2304](bug-2304-lost-gateway-refuses-newcomers.md) | open | Once a gateway is lost, a hung or dead run refuses HTTP users who have seen nothing |
 | [2320](bug-2320-sound-reaction-is-failed.md) | partly fixed | A sound reaction that ends with the old values fails its command |
 | [2321](bug-2321-six-steps-at-a-cadence-of-three.md) | open | At a cadence of three, a command can apply six steps after its ack |
-| [2500](bug-2500-restart-hides-a-hung-run.md) | open | A gateway's restart hides a hung run from the health check |
-| [2501](bug-2501-branch-copies-half-a-checkpoint.md) | open | A branch copies a checkpoint that is half deleted |
+| [2500](bug-2500-restart-hides-a-hung-run.md) | partly fixed | A restart hid a hung run for a minute |
+| [2501](bug-2501-branch-copies-half-a-checkpoint.md) | open | A branch can start from a checkpoint that is half pruned |
 | [2502](bug-2502-unclosed-ended-run-prints-tracebacks.md) | open | A script that doesn't close `livesteer.open` prints tracebacks as it exits |
 
 ## Fixed
@@ -939,6 +941,7 @@ some of them. Of 1,042: 941 fixed, 63 partly fixed, 17 open, 16 shown to be impo
 | [1629](bug-1629-resume-scans-its-backlog.md) | fixed | A resume scanned all of its remaining commands at every step |
 | [1630](bug-1630-lack-of-memory-blames-the-query.md) | fixed | A passing lack of memory ended a subscription for good |
 | [1631](bug-1631-hook-undoes-a-handlers-edit.md) | fixed | `on_access` undid a handler's edit, which was `applied` |
+| [1632](bug-1632-a-dropped-rank-is-never-collected.md) | fixed | A rank that is dropped is never collected |
 | [1700](bug-1700-shrinking-field-makes-replies-stale.md) | fixed | A reply named a new step, and held values up to 11 steps old |
 | [1701](bug-1701-write-after-a-regrid-lands-on-another-patch.md) | fixed | After a reaction had regridded, a write landed on another patch |
 | [1702](bug-1702-last-step-keeps-the-old-layout.md) | fixed | The run's last step was kept with the layout from before its `apply` |
@@ -1050,7 +1053,23 @@ some of them. Of 1,042: 941 fixed, 63 partly fixed, 17 open, 16 shown to be impo
 | [2222](bug-2222-on-access-undoes-a-series.md) | fixed | `on_access` undid a series' value at steps that were looked at |
 | [2223](bug-2223-shared-buffer-is-missed.md) | fixed | Fields that filled one buffer could still show each other's values |
 | [2224](bug-2224-hook-that-refills-some-cells.md) | fixed | An `on_access` that refilled only some cells undid writes |
+| [2240](bug-2240-waiting-rows-deleted-unfetched.md) | fixed | Agents deleted waiting rows that no gateway had fetched |
+| [2241](bug-2241-large-records-overflow-a-branch.md) | fixed | A branch with large records lost rows, and its alarm fired late |
+| [2242](bug-2242-first-row-before-the-objects.md) | fixed | A branch's first row was stored as an error |
+| [2243](bug-2243-waiting-rows-need-shared-memory.md) | fixed | Rows on the nodes' disk were not fetched once shared memory was gone |
+| [2244](bug-2244-waiting-branch-slow-at-sigterm.md) | fixed | A waiting branch took 25 s to notice SIGTERM |
+| [2260](bug-2260-two-restores-at-once.md) | fixed | Two restores at once both succeeded, and both folders acked |
+| [2261](bug-2261-take-over-ignores-the-witness.md) | fixed | A take-over dropped commands that the witness knew of |
+| [2262](bug-2262-released-take-over-closes-itself.md) | fixed | A take-over of release 0.3.0 was closed by its own note |
+| [2263](bug-2263-parent-calls-commands-lost.md) | fixed | A parent's gateway called the branch's commands lost |
+| [2264](bug-2264-late-subscriber-misses-a-pause.md) | fixed | A late subscriber never saw the step of a pause |
+| [2265](bug-2265-doubt-hides-a-loss.md) | fixed | A command in doubt kept a client from hearing of a loss |
+| [2266](bug-2266-read-only-witness.md) | fixed | A read-only state folder could not be overruled |
 | [2281](bug-2281-bmi-branch-joins-lazy-copies.md) | fixed | A BMI branch joined the lazy copies of a pandas table |
 | [2282](bug-2282-bmi-mapped-file-not-saved.md) | fixed | A BMI model that mapped a file could not be saved |
 | [2284](bug-2284-daemon-threads-fail-at-exit.md) | fixed | A client's daemon threads printed errors as it exited |
 | [2285](bug-2285-old-refinement-shifted.md) | fixed | An AMReX `refine` of release 0.3.0 was repeated in another place |
+| [2300](bug-2300-sign-out-cuts-off-a-program.md) | fixed | Signing out of a console cut off its user's WebSocket programs |
+| [2301](bug-2301-page-without-its-key.md) | fixed | A plain page that missed its key refused every token |
+| [2302](bug-2302-sign-outs-fill-the-cookie-header.md) | fixed | Sign-outs from about 110 runs kept every console on that host from loading |
+| [2303](bug-2303-tiles-of-a-dead-run.md) | fixed | A dead run refused its tiles, and ignored the `last_kept` that it advised |
