@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, those from 700 came from testing release cdf9a99a, and those from 1600 from testing 0.3.0. Fixes were tested too, and caused
-some of them. Of 1,061: 958 fixed, 64 partly fixed, 18 open, 16 shown to be impossible, 5 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impossible, 5 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -109,7 +109,6 @@ some of them. Of 1,061: 958 fixed, 64 partly fixed, 18 open, 16 shown to be impo
 | [2321](bug-2321-six-steps-at-a-cadence-of-three.md) | open | At a cadence of three, a command can apply six steps after its ack |
 | [2500](bug-2500-restart-hides-a-hung-run.md) | partly fixed | A restart hid a hung run for a minute |
 | [2501](bug-2501-branch-copies-half-a-checkpoint.md) | open | A branch can start from a checkpoint that is half pruned |
-| [2502](bug-2502-unclosed-ended-run-prints-tracebacks.md) | open | A script that doesn't close `livesteer.open` prints tracebacks as it exits |
 
 ## Fixed
 
@@ -942,6 +941,7 @@ some of them. Of 1,061: 958 fixed, 64 partly fixed, 18 open, 16 shown to be impo
 | [1630](bug-1630-lack-of-memory-blames-the-query.md) | fixed | A passing lack of memory ended a subscription for good |
 | [1631](bug-1631-hook-undoes-a-handlers-edit.md) | fixed | `on_access` undid a handler's edit, which was `applied` |
 | [1632](bug-1632-a-dropped-rank-is-never-collected.md) | fixed | A rank that is dropped is never collected |
+| [1633](bug-1633-refusals-lengthen-a-resumes-wait.md) | fixed | Prompt refusals made a resume wait half a minute for a dead gateway |
 | [1700](bug-1700-shrinking-field-makes-replies-stale.md) | fixed | A reply named a new step, and held values up to 11 steps old |
 | [1701](bug-1701-write-after-a-regrid-lands-on-another-patch.md) | fixed | After a reaction had regridded, a write landed on another patch |
 | [1702](bug-1702-last-step-keeps-the-old-layout.md) | fixed | The run's last step was kept with the layout from before its `apply` |
@@ -1073,3 +1073,4 @@ some of them. Of 1,061: 958 fixed, 64 partly fixed, 18 open, 16 shown to be impo
 | [2301](bug-2301-page-without-its-key.md) | fixed | A plain page that missed its key refused every token |
 | [2302](bug-2302-sign-outs-fill-the-cookie-header.md) | fixed | Sign-outs from about 110 runs kept every console on that host from loading |
 | [2303](bug-2303-tiles-of-a-dead-run.md) | fixed | A dead run refused its tiles, and ignored the `last_kept` that it advised |
+| [2502](bug-2502-unclosed-ended-run-prints-tracebacks.md) | fixed | A script that doesn't close `livesteer.open` prints tracebacks as it exits |

@@ -22,7 +22,7 @@ import zarr
 
 import livesteer
 from livesteer import BadRequest, Incomplete
-from tests.support import unmet, wait_until
+from tests.support import wait_until
 from tests.system.support import CHURN, LIVESTEER, PATIENT, TIMEOUT_S, wait_for_step
 
 ROOMY = {"settings": PATIENT, "budget": 1.0, "nodes": 2, "ranks": 2, "saltmarsh": [*CHURN, "--pace-ms", "20"]}
@@ -222,7 +222,7 @@ def test_anything_else_is_refused(content, tmp_path):
             livesteer.open(path)
 
 
-@pytest.mark.parametrize("closes", [True, pytest.param(False, marks=unmet("bug 2502: nothing stops its thread"))])
+@pytest.mark.parametrize("closes", [True, False])
 def test_a_script_that_has_read_an_ended_run_exits_quietly(start_cluster, closes):
     cluster = start_cluster(**ROOMY)
     with cluster.connect(timeout=TIMEOUT_S) as run:

@@ -48,7 +48,8 @@ def reading(path: Path, more_marks: Sequence[Path] = ()) -> Iterator[sqlite3.Con
         uri = f"{path.as_uri()}?mode=ro&immutable=1"
         if _has_side_files(path):
             uri = _copy(path, Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="livesteer-")))).as_uri()
-        database = stack.enter_context(closing(sqlite3.connect(uri, uri=True)))
+        # One thread uses it. But if it is still open as Python exits, the main thread closes it.
+        database = stack.enter_context(closing(sqlite3.connect(uri, uri=True, check_same_thread=False)))
         check_marks(database, path, expected)
         yield database
 

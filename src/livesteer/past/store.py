@@ -100,7 +100,7 @@ def reading_store(path: Path) -> Iterator[Store | None]:
 
 def empty_store(opened: ExitStack) -> Store:
     """In a temporary file, which goes when `opened` is closed."""
-    return Store(opened.enter_context(closing(sqlite3.connect(""))))
+    return Store(opened.enter_context(closing(sqlite3.connect("", check_same_thread=False))))
 
 
 class Store:

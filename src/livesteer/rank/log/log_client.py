@@ -172,9 +172,10 @@ class LogClient:
             try:
                 verdict = self._try(request, min(silence_s, working_s, max(self._patience_s, 1.0)), working_s)
             except (Unavailable, OSError) as error:
+                used_s = min(monotonic() - tried_at, silence_s)  # A prompt refusal is no sign of a slow gateway.
+                trouble, silence_s = error, max(silence_s, 1.5 ** (1 / count) * used_s)
                 sleep(0.05)
                 self._patience_s -= monotonic() - tried_at
-                trouble, silence_s = error, 1.5 ** (1 / count) * silence_s
                 continue
             if self._closing:
                 self._patience_s -= monotonic() - tried_at

@@ -1,0 +1,15 @@
+# Seeded tests that pass or fail with the length of a message
+
+The simulator gives one result for one commit. But its times depend on the bytes that are sent, so a change elsewhere, such as a new version number, draws other samples. These tests failed at 092aa7a5, and passed some commits later with no fix that was meant for them. None of their limits or seeds was changed.
+
+| Test | At 092aa7a5 | What is known |
+|---|---|---|
+| `test_every_whole_reply_is_exact_among_random_faults[1.0]` | Stuck after healing | A real fault, [now fixed](bugs/bug-1633-refusals-lengthen-a-resumes-wait.md) |
+| `test_stalls_that_keep_coming_are_held_to_the_budget` | 5.018% added, against 5% | Not diagnosed. It is a miss of the fourth promise |
+| `test_a_shared_view_goes_on_at_the_pace_of_whoever_can_pay[boundary-1]` | 23 charges, where 22.9 are allowed | Not diagnosed |
+| `test_nobody_moves_when_all_ways_are_equally_slow`, seeds 5 and 13 | One client moved, and two | Probably bug 911, a change of gateway for no gain |
+| `test_a_slow_part_is_named_left_and_returned_to[gateway1-crowds-distance-]` | Passed, though marked `unmet` | Bug 911 again |
+| `test_commands_that_have_applied_do_not_use_up_a_dead_runs_allowance` | 18 of 19 commands had applied at the kill | Its set-up assumes that half a second is enough |
+| `test_a_planted_bug_is_caught[a gap is not named]` | Caught as an exception, not as a wrong answer | The planted bug met a tally with no mark |
+
+So a pass of these says less than it seems to. The first row shows that such a failure can be a real fault, and is worth reading at the commit where it shows.
