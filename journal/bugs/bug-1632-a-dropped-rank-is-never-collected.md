@@ -4,7 +4,7 @@ State: fixed
 
 A test worker of the first full run ended with 65,530 mappings and 400 threads, and then failed with `MemoryError`. Each simulated run whose solver had `on_access` kept about 170 mappings and a thread.
 
-**Cause.** It came from this round's own fixes. `on_access` moved into `Bindings`, which the sensor holds from C. That closed a cycle through a type that the collector could not look into.
+**Cause.** An earlier fix caused it. `on_access` moved into `Bindings`, which the sensor holds from C. That closed a cycle through a type that the collector could not look into.
 
 **Fix.** The two C types that hold Python objects of a rank, `Sums` and `Votes`, now show them to the collector.
 
