@@ -49,7 +49,8 @@ def watch_calls(monkeypatch: pytest.MonkeyPatch, module: ModuleType) -> set[str]
     def watch(owner: Any, name: str, function: FunctionType) -> None:
         def first_call(*args: Any, **named: Any) -> Any:
             unreached.discard(function.__qualname__)
-            setattr(owner, name, function)
+            if vars(owner)[name] is first_call:  # The simulator may have wrapped it in turn.
+                setattr(owner, name, function)
             return function(*args, **named)
 
         unreached.add(function.__qualname__)
