@@ -340,6 +340,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Every cap that drops its oldest item](caps-that-drop-the-oldest.md)
 - [Which caps drop their oldest item](caps-that-drop-their-oldest.md)
 - [A test of the cadence passed by its seed](lucky-seed-of-gathering.md)
+- [Version 0.4.0 charges commands more, and refuses some of the standard load](commands-cost-more.md)
 - [Seeded tests that pass or fail with the length of a message](seeds-at-their-margins.md)
 - [Comparing each kind of solver with its plain twin](twins-of-steered-solvers.md)
 - [The tests that changed since release 0.3.0](review-tests-of-0.4.md)

@@ -89,3 +89,10 @@ Each was seen once or found by reading, and has no script.
 ## Never run
 
 etcd 3.6, real NFS, Slurm on several machines, Firefox and Safari. The simulator has no etcd, so only `python -m faults` has its members.
+
+## Shown once, with no bug page or test yet
+
+- A solver whose `__del__` calls `close()` as Python 3.11 exits hangs in `Thread.start()`. With an `on_access` that refers to the solver, this shows again since [such a rank is collected](bugs/bug-1632-a-dropped-rank-is-never-collected.md). Calling `close()` in the program works.
+- An unclosed `livesteer.open` warns at exit that a task was destroyed while pending.
+- Each steered attempt that is dropped unclosed keeps four descriptors.
+- A gateway that was stopped again and again logged one `RuntimeError` in `LogServer.serve`. The resume succeeded.

@@ -8,12 +8,11 @@ from itertools import accumulate, repeat
 import pytest
 
 import livesteer
-from livesteer.client import branches
 from livesteer.tracks import interim
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, branch, end, pour, reach, resume, water
 from tests.simulator.world import World
 from tests.support import unmet
-from tests.support.past.branches import keep, kept, stands
+from tests.support.past.branches import added, keep, kept, stands
 from tests.support.past.firm_monitors import day, order
 from tests.support.past.records import alarms, do, read, start
 from tests.support.simulator.tracks import SHAPE
@@ -36,10 +35,6 @@ class Clocked(Pond):
 
 
 CLOCKED = replace(POND, toy=Clocked)
-
-
-def added(user, *add):
-    return user.call(lambda run: branches.additions(run, add, None))[0]
 
 
 def outcome(user, index):

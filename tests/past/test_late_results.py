@@ -10,12 +10,10 @@ from livesteer.frames import outbox
 from livesteer.gateway.run_state import RunState
 from livesteer.tracks.spill import FOLDER
 from tests.past.ponds import DEPTH, POND, branch, end, reach, resume
-from tests.past.test_branch_ends import added
-from tests.past.test_long_outages import stop
 from tests.simulator.world import World
 from tests.support import unmet
-from tests.support.past.branches import keep, stands
-from tests.support.past.records import PROBE, SHAPE, do, read, start
+from tests.support.past.branches import added, keep, stands
+from tests.support.past.records import PROBE, SHAPE, do, read, start, stop
 
 
 def end_in_an_outage(world):

@@ -14,7 +14,7 @@ from livesteer.past.store import Store
 from livesteer.tracks.spill import FOLDER
 from tests.past.ponds import end, gateways
 from tests.simulator.world import World
-from tests.support.past.records import PROBE, SHAPE, THREE, alarms, arm, check_exact, do, outage, read, start
+from tests.support.past.records import PROBE, SHAPE, THREE, alarms, arm, check_exact, do, outage, read, start, stop
 
 
 @pytest.fixture(autouse=True)
@@ -25,13 +25,6 @@ def _little_memory(monkeypatch):
 
 def on_disk(world):
     return list(world.folder.glob(f"runs/sim/{FOLDER}/*/turns-*"))
-
-
-def stop(world, name):
-    closing = world.processes[name].create_task(world.roles[name].close())
-    world.until(closing.done, "the agent has not closed")
-    closing.result()
-    world.kill(name)
 
 
 @pytest.mark.parametrize("shape", [SHAPE, replace(SHAPE, stations=0), THREE])

@@ -212,7 +212,7 @@ class Keeping(Trial):
 
 def test_among_random_faults_a_map_is_the_one_that_was_due_or_an_error():
     checked = 0
-    for seed in range(int(os.environ.get("TRACK_SEEDS", 8))):
+    for seed in range(int(os.environ.get("TRACK_SEEDS", 24))):
         print("seed", seed)
         random = Random(seed)
         with World(replace(random_shape(random), toy=(Sea, MeetingSea)[seed % 2]), seed) as world:
@@ -222,7 +222,7 @@ def test_among_random_faults_a_map_is_the_one_that_was_due_or_an_error():
             is_resumed = len(world.jobs) > 1  # The run may then have gone back behind that step.
             assert found.step == step // 5 * 5 or found.ended or (is_resumed and found.step <= step)
             checked += 1
-    assert checked > 50
+    assert checked > 100
 
 
 @pytest.mark.parametrize("shape", [Shape(toy=Sea), Shape(toy=MeetingSea, gateways=3, lane="boundary")])

@@ -2,10 +2,15 @@
 
 from __future__ import annotations
 
+from livesteer.client import branches
 from tests.past.ponds import DEPTH, branch, resume
 from tests.support.past.firm_monitors import day, order
 from tests.support.past.records import alarms, do, read
 from tests.support.simulator.tracks import SHAPE
+
+
+def added(user, *add):
+    return user.call(lambda run: branches.additions(run, add, None))[0]
 
 
 def stands(world):

@@ -93,3 +93,10 @@ def outage(world, names, seconds):
         world.start(name)
     world.until(world.is_whole, "no recovery")
     world.run(3)
+
+
+def stop(world, name):
+    closing = world.processes[name].create_task(world.roles[name].close())
+    world.until(closing.done, "the agent has not closed")
+    closing.result()
+    world.kill(name)
