@@ -12,7 +12,7 @@ The simulator gives one result for one commit. But its times depend on the bytes
 | `test_commands_that_have_applied_do_not_use_up_a_dead_runs_allowance` | 18 of 19 commands had applied at the kill | Its set-up assumes that half a second is enough |
 | `test_a_planted_bug_is_caught[a gap is not named]` | Caught as an exception, not as a wrong answer | The planted bug met a tally with no mark |
 
-`test_among_random_faults_a_map_is_the_one_that_was_due_or_an_error` failed at a08f7fa5, having checked 41 maps where it wants over 50. Every map was right. Its faults and its requests draw from one generator, so seed 4 drew other faults, and gave no maps where it had given 31. It now takes 24 seeds for 8, and wants over 100 maps: 0.3.0 gives 149, and that commit 134. That checks more maps, but asks fewer of each seed.
+`test_among_random_faults_a_map_is_the_one_that_was_due_or_an_error` failed at a08f7fa5, having checked 41 maps where it wants over 50. Every map was right. Its faults and its requests draw from one generator, so seed 4 drew other faults, and gave no maps where it had given 31. It now takes 24 seeds for 8, and wants over 100 maps: 0.3.0 gives 149, and that commit 134. That checks more maps, but asks fewer of each seed. Another model checked the change: of six blocks of 8 seeds, four missed the old floor.
 
 `test_a_node_behind_a_slow_link_still_answers[0.25]` uses real processes. It failed once at a08f7fa5, beside 16 further test workers: for 60 s, before any delay was set, it saw no whole probe together with the boundary lane. It passed four times of four alone. The cause is not known.
 
