@@ -102,9 +102,14 @@ def test_a_command_whose_ack_was_lost_applies_once_after_the_gateway_returns(sta
     cluster = start_cluster(ranks=2, saltmarsh=SALTMARSH)
     lost = []
 
+    def is_commands_ack(message):
+        """The page's subscriptions get acks too, but with no proof."""
+        fields = json.loads(message) if isinstance(message, str) else {}
+        return fields.get("type") == "Ack" and bool(fields["proof"])
+
     def lose_the_first_ack(socket):
         def relay(message):
-            if not lost and isinstance(message, str) and json.loads(message)["type"] == "Ack":
+            if not lost and is_commands_ack(message):
                 lost.append(message)
             else:
                 socket.send(message)
