@@ -30,7 +30,7 @@ That path already had what was needed: shares wait in shared memory, agents offe
 
 - **No collective.** A record by time has the ranks compare clocks at every step. A track has each rank decide from its own, with the records' allowance for rounding. If ranks disagree, their shares are of different steps, never make a whole, and the map is reported as lost.
 - **A lost map must not pass for the one before.** Each account names the multiple that had been reached before its step. So the next stored map, or the run's present step, shows whether one is lacking in between. Whether a map is of this past is the same test as for any stored result, `Coverage.of`.
-- **Names are reused.** Gateways trade the names of all their notes every second, and a dropped note keeps its name. So a map's name has its multiple modulo 1,024, and a newer one replaces it with no tombstone.
+- **Names are reused.** Gateways trade the names of all their notes every second, and a dropped note keeps its name. So a map's name has its multiple modulo 1,024, and a newer one replaces it with no tombstone. That lost maps, and [bug 1959](bugs/bug-1959-a-tracks-oldest-maps-are-written-over.md) replaced it.
 - **A paused step counts.** Tracks take a step only when it is published, but a what-if stands *at* the time that is asked about. Its snapshot at rest has the same field in its account, so it is chosen by the same rule.
 
 A wrong guess: we took the gateways' note of the furthest step for the end of a killed run. It is written every 5 s. A test that killed three gateways at once got an old map with no `Incomplete`.

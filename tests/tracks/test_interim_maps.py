@@ -12,7 +12,6 @@ from random import Random
 import pytest
 
 from livesteer import BadRequest, Incomplete, SteeringError
-from livesteer.gateway import track_store
 from livesteer.tracks import interim, sheet
 from tests.simulator.trial import Trial, random_shape
 from tests.simulator.world import Shape, World
@@ -147,9 +146,9 @@ def test_a_lost_map_is_never_passed_off_as_the_one_before(keeping):
 
 
 def test_the_oldest_maps_make_way_in_the_store(monkeypatch):
-    monkeypatch.setattr(track_store, "STORED_MAX", 6)
     monkeypatch.setattr(interim, "WAITING_MAX", 3)
     with World(Shape(toy=Sea)) as world:
+        world.cluster.store_bytes = 60_000
         user, first = begin(world, keep_every=10)
         world.kill("gateway0")
         for step in range(first + 10, first + 101, 10):

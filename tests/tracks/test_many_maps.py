@@ -73,7 +73,8 @@ def test_a_backup_has_the_maps_that_wait_on_the_nodes(monkeypatch):
         peer = Peer(world.cluster, 0)
         await peer.trade(Holdings(), Parcel(), begins_backup=True)
         peer.close()
-        return {minor // 2 for name, (_, minor) in peer.holdings.notes.items() if name.startswith("map/")}
+        notes = [it for shelf in peer.holdings.shelves.values() for it in shelf.notes.items()]
+        return {minor // 2 for name, (_, minor) in notes if name.startswith("map/")}
 
     monkeypatch.setattr("livesteer.gateway.track_copies._LOOK_S", 1000)
     with World(SEA) as world:
@@ -84,14 +85,12 @@ def test_a_backup_has_the_maps_that_wait_on_the_nodes(monkeypatch):
         assert task.result() >= set(range(first, first + 9))
 
 
-@pytest.mark.parametrize("is_full", [False, True])
-def test_routine_backups_keep_the_maps_that_the_run_drops_or_writes_over(monkeypatch, tmp_path, is_full):
+def test_routine_backups_keep_the_maps_that_the_run_drops(tmp_path):
     async def back_up(path, earlier):
         assert not await add_past(world.cluster, [world.folder / "runs" / "sim"], path, earlier)
 
-    monkeypatch.setattr(track_store, "STORED_MAX", 1024 if is_full else 20)
     with World(SEA) as world:
-        world.cluster.store_bytes = 150_000 if is_full else world.cluster.store_bytes
+        world.cluster.store_bytes = 150_000
         user, first = begin(world, 1)
         earlier = []
         for step in range(first + 10, first + 70, 10):

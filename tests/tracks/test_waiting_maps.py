@@ -184,13 +184,12 @@ def test_the_log_keeps_where_each_attempt_began(monkeypatch):
         assert [it[0] for it in world.roles["gateway0"].log.origins] == [2, 3, 4]
 
 
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 1959: the names of a track's maps are used again")
-def test_a_track_keeps_any_number_of_maps_that_fit_the_store(monkeypatch):
-    monkeypatch.setattr("livesteer.gateway.track_store.STORED_MAX", 6)
+def test_a_track_keeps_any_number_of_maps_that_fit_the_store():
     with World(Shape(toy=Sea)) as world:
-        user, first = keep(world, 5)
-        reach(world, first + 80)
-        check_kept(user, [first + 40 - first % 5])
+        user, first = keep(world, 1)
+        for step in range(first + 50, first + 1101, 50):
+            reach(world, step)
+        check_kept(user, [first, first + 30, first + 512, first + 1050])
 
 
 class SkewedSea(Sea):

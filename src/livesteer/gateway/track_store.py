@@ -1,7 +1,7 @@
 """Copies of tracks as notes in the gateways' store, by their index and attempt. This is a stored format.
 
     sheet/INDEX.ATTEMPT/NAME        all but the tiles, and which slot has those
-    map/INDEX.ATTEMPT.PLACE/NAME    the same for an interim map, whose place is its multiple modulo `STORED_MAX`
+    map/INDEX.ATTEMPT.MULTIPLE/NAME the same for an interim map. Up to format 6 it was the multiple modulo 1,024.
     part/KEY/SLOT/N                 some of the tiles of either, under the same version
 
 No attempt replaces another's copy, since a later resume may go on from either. In format 5 the name had no attempt, or
@@ -9,7 +9,8 @@ that of a resume which had lost the track's earlier steps.
 A backup adds `~N` to the key of a copy that the run has dropped.
 
 The parts go first, into a slot that the standing copy doesn't use. So a copy that is cut short spoils nothing. A note
-with no data has been dropped. Format 4 had one note for each name, `track/NAME`, which is still read.
+with no data has been dropped. Old interim maps leave no such note (past/shelves.py).
+Format 4 had one note for each name, `track/NAME`, which is still read.
 """
 
 from __future__ import annotations
@@ -19,6 +20,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import groupby
 
 import numpy as np
 from msgspec import Struct
@@ -30,9 +32,9 @@ from livesteer.model.entries import TRACK
 from livesteer.model.errors import Unavailable
 from livesteer.model.monitors import Monitor
 from livesteer.past.map_notes import MAP, PART, SHEET, key_in, parts_of
-from livesteer.past.store import Store
+from livesteer.past.shelves import DROPPED_MAPS
+from livesteer.past.store import NOTE_BYTES, Store
 from livesteer.tracks.finals import Offer
-from livesteer.tracks.interim import STORED_MAX
 from livesteer.tracks.mending import mend
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account, Loss
@@ -46,6 +48,8 @@ _PART_TILES = 2048  # 8 MiB
 _WRITE_BYTES = 4 << 20
 _OVERSHOOT = 128  # Interim maps may pass their room by one part in so many of the store's limit.
 _TRIES = 3
+
+_Listed = tuple[Version, str]  # a head's, with its name
 
 
 class _Head(Struct, omit_defaults=True):
@@ -152,9 +156,10 @@ class TrackStore:
         self, index: int, is_wanted: Callable[[Account], bool]
     ) -> tuple[Sheet | None, Account | None]:
         """Of a track's interim maps in this past: the last of those that are wanted, which come first, and the next."""
-        for _ in range(_TRIES):  # A newer map may take its place meanwhile.
-            held = await self._copies.read(partial(_interim_versions, index))
-            own = {name: it for name, it in held.items() if self._is_in_past(it[0], it[1] // 2)}
+        for _ in range(_TRIES):  # It may be dropped meanwhile.
+            own = list[_Listed]()
+            for maps in (await self._copies.read(partial(_interim_maps, index))).values():
+                own += maps[: bisect_left(maps, True, key=lambda it: not self._is_in_past(it[0][0], it[0][1] // 2))]
             if (found := await self._copies.here(partial(_around, own, is_wanted))) is not None:
                 head, later = found
                 if (sheet := await self._load(head) if head else None) or not head:
@@ -162,16 +167,22 @@ class TrackStore:
         raise Unavailable("the gateways' copy of that map lacks a part; ask again")
 
     async def has_interim(self, offer: Offer) -> bool:
-        held = await self._copies.read(partial(_interim_versions, offer.order.index))
-        return version_of(offer.attempt, offer.step or 0, False) in held.values()
+        """Whether it has been stored, even if it has since been dropped."""
+        version = version_of(offer.attempt, offer.step or 0, False)
+
+        def has_it(store: Store) -> bool:
+            held = _interim_maps(offer.order.index, store).get(offer.attempt, [])
+            return version <= store.versions.get(DROPPED_MAPS, (0, 0)) or any([it == version for it, _ in held])
+
+        return await self._copies.read(has_it)
 
     async def write_interim(self, sheets: list[Sheet]) -> None:
         """The time that it takes for a map doesn't depend on how many are stored."""
         await self._copies.here(Store.check_room)
         copies = {}
         for it in sheets:
-            place = int(it.account.multiple(it.order.args) % STORED_MAX)
-            copies[f"{it.order.index}.{it.attempt}.{place}"] = it, version_of(it.attempt, it.account.step, False)
+            key = f"{it.order.index}.{it.attempt}.{int(it.account.multiple(it.order.args))}"
+            copies[key] = it, version_of(it.attempt, it.account.step, False)
         await self._write(copies)
         await self._copies.here(self._make_room_for_maps)
 
@@ -288,22 +299,28 @@ def _heads_named(store: Store, names: Iterable[str]) -> list[_Head]:
     return [replace(_decode_head(it.data), key=key_in(it.name)) for it in map(store.note, names) if it and it.data]
 
 
-def _interim_versions(index: int, store: Store) -> dict[str, Version]:
-    """Of a track's interim maps, by their notes' names."""
-    versions = store.holdings().notes
-    return {name: versions[name] for name in store.filled_notes(f"{MAP}{index}.") if name in versions}
+def _interim_maps(index: int, store: Store) -> dict[int, list[_Listed]]:
+    """Of a track, by attempt. The oldest come first."""
+    heads, shelves = store.filled_notes(f"{MAP}{index}."), store.holdings().shelves.values()
+    listed = [(version, name) for it in shelves for name, version in it.notes.items() if name in heads]
+    return {attempt: list(own) for attempt, own in groupby(sorted(listed), key=lambda it: it[0][0])}
 
 
 def _around(
-    versions: dict[str, Version], is_wanted: Callable[[Account], bool], store: Store
+    maps: list[_Listed], is_wanted: Callable[[Account], bool], store: Store
 ) -> tuple[_Head | None, _Head | None] | None:
-    """None if any of those notes has changed."""
-    if not versions.items() <= store.holdings().notes.items():
+    """None if a note that it needs has changed."""
+
+    def head_of(listed: _Listed) -> _Head:
+        if store.versions.get(listed[1]) != listed[0]:
+            raise LookupError
+        return _heads_named(store, [listed[1]])[0]
+
+    try:
+        at = bisect_left(maps, True, key=lambda it: not is_wanted(head_of(it).account))
+        return head_of(maps[at - 1]) if at else None, head_of(maps[at]) if at < len(maps) else None
+    except LookupError:
         return None
-    names = sorted(versions, key=versions.__getitem__)
-    at = bisect_left(names, True, key=lambda name: not is_wanted(_heads_named(store, [name])[0].account))
-    before, after = _heads_named(store, names[:at][-1:]), _heads_named(store, names[at:][:1])
-    return next(iter(before), None), next(iter(after), None)
 
 
 def _heads_of_format_4(store: Store) -> list[_Head]:
@@ -336,8 +353,8 @@ def _most_needed(heads: list[_Head]) -> list[_Head]:
 
 
 def _drop_replaced_parts(heads: list[str], store: Store) -> None:
-    versions = store.holdings().notes
-    _drop(store, [it for head in heads for it in parts_of(store, head) if versions[it] < versions[head]])
+    versions = store.versions
+    _drop(store, [it for head in heads for it in parts_of(store, head) if versions[it] < versions.get(head, (0, 0))])
 
 
 def _drop_copies(unwanted: dict[str, _Head], store: Store) -> None:
@@ -348,23 +365,24 @@ def _drop_copies(unwanted: dict[str, _Head], store: Store) -> None:
 
 def _drop_old_maps(store: Store) -> int:
     """Interim maps may take half of the store's limit. Returns how much of that is left."""
-    versions, sizes, room, unwanted = store.holdings().notes, Counter[str](), store.bytes_max // 2, []
-    for name, size in store.filled_notes(PART).items():
-        sizes[key_in(name)] += size
-    for name in sorted(store.filled_notes(MAP), key=versions.__getitem__, reverse=True):
+    filled, sizes, room = store.filled_notes(MAP) | store.filled_notes(PART), Counter[Version](), store.bytes_max // 2
+    for shelf in store.holdings().shelves.values():
+        for name, version in shelf.notes.items():
+            sizes[version] += NOTE_BYTES + filled.get(name, 0)
+    for version in sorted(sizes, reverse=True):
         if room <= 0:
-            unwanted.append(name)
-        room -= sizes[key_in(name)]
-    _drop_with_parts(store, unwanted)
+            store.take(Parcel(notes=[Note(DROPPED_MAPS, version, b"")]))
+            break
+        room -= sizes[version]
     return room
 
 
 def _drop_with_parts(store: Store, heads: list[str]) -> None:
     """A newer part stays, since another gateway may be about to write its head."""
-    versions = store.holdings().notes
+    versions = store.versions
     _drop(store, [*heads, *[it for head in heads for it in parts_of(store, head) if versions[it] <= versions[head]]])
 
 
 def _drop(store: Store, names: list[str]) -> None:
-    versions = store.holdings().notes
+    versions = store.versions
     store.take(Parcel(notes=[Note(it, (versions[it][0], versions[it][1] + 1), b"") for it in names]))

@@ -27,6 +27,7 @@ from livesteer.model.errors import BadRequest, Unavailable, UsageError
 from livesteer.past import map_notes
 from livesteer.past.owed import Reach
 from livesteer.past.peers import Peer
+from livesteer.past.shelves import DROPPED_MAPS, attempts_in
 from livesteer.past.store import STEP_MAX, DamagedRow, Store, empty_store, lacking, path_of, reading_store
 from livesteer.tracks import shares
 from livesteer.wire import codec
@@ -127,7 +128,8 @@ def _unread(held: list[list[Holdings]]) -> str:
 
 def _up_to(attempt: int, held: Holdings) -> Holdings:
     turns = {number: it for number, it in held.turns.items() if number <= attempt}
-    return Holdings(turns, {name: it for name, it in held.notes.items() if it[0] <= attempt})
+    shelves = {key: it for key, it in held.shelves.items() if next(iter(it.notes.values()))[0] <= attempt}
+    return Holdings(turns, {name: it for name, it in held.notes.items() if it[0] <= attempt}, shelves=shelves)
 
 
 def _has_past(backup: Path) -> bool:
@@ -208,12 +210,12 @@ def last_attempt_in(backup: Path) -> int:
     with suppress(*_UNREADABLE), reading_store(backup) as store:  # A damaged one is left for the restore to find.
         held = store.holdings() if store else Holdings()
         newest, _ = next(_shares_in(backup), ("0", b""))
-        return max([int(newest.partition("-")[0]), *held.turns, *(attempt for attempt, _ in held.notes.values())])
+        return max([int(newest.partition("-")[0]), *held.turns, *attempts_in(held)])
     return 0
 
 
 class _Taker:
-    """Fills the backup's store. If that holds steps already, it never takes another's word to drop its oldest."""
+    """Fills the backup's store. It takes nobody's word to drop maps, nor to drop steps if it holds some already."""
 
     def __init__(self, store: Store) -> None:
         self._store, self._keeps_all = store, bool(store.holdings().turns)
@@ -248,6 +250,8 @@ class _Taker:
 
     def _ours(self, theirs: Holdings) -> Holdings:
         ours = self._store.holdings()
+        if DROPPED_MAPS in theirs.notes:
+            ours.notes = ours.notes | {DROPPED_MAPS: theirs.notes[DROPPED_MAPS]}
         if self._keeps_all and _DROPPED in theirs.notes:
             ours.notes = ours.notes | {_DROPPED: max(theirs.notes[_DROPPED], ours.notes.get(_DROPPED, (0, 0)))}
         return ours

@@ -24,7 +24,7 @@ def put_back(earlier: Store, store: Store) -> None:
 
     A newer note has taken each one's name, so it gets a key of its own. A track's newer copy supersedes its older one.
     """
-    before, now = earlier.holdings().notes, store.holdings().notes
+    before, now = earlier.versions, store.versions
     for head in [*earlier.filled_notes(MAP), *earlier.filled_notes(SHEET).keys() - store.filled_notes(SHEET).keys()]:
         names = [head, *[it for it in parts_of(earlier, head) if before[it] == before[head]]]
         if any([now.get(it) != before[it] for it in names]):

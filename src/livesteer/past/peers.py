@@ -19,16 +19,18 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from msgspec import DecodeError
+from msgspec.structs import replace
 
 from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.past.shelves import abridged
 from livesteer.past.spans import Span
 from livesteer.past.store import STEP_MAX, DiskFull, Store, lacking, path_of, reading_store
 from livesteer.wire import codec, tree
 from livesteer.wire.link import Link
 from livesteer.wire.neighbour import Neighbour
-from livesteer.wire.past import Holdings, Note, Parcel, Traded, Turn, Version
+from livesteer.wire.past import Holdings, Note, Parcel, Shelf, Traded, Turn, Version
 
 T = TypeVar("T")
 WRITE_S = 0.25  # the longest that a turn waits for the disk, if nobody reads it
@@ -55,11 +57,12 @@ class Peer:
         self.index = index
         self._neighbour = Neighbour(cluster, index, _decoder, _SILENCE_S)
         self._lock = asyncio.Lock()
+        self._shelves: dict[int, Shelf] = {}  # those that it has last named and sent, by digest
 
     async def trade(self, wanted: Holdings, given: Parcel, begins_backup: bool = False) -> Parcel:
         async with self._lock:
             try:
-                answer = await self._neighbour.ask(tree.Trade(wanted, given, begins_backup))
+                answer = await self._ask(wanted, given, begins_backup)
             except BaseException as error:
                 self.holdings = Holdings()
                 if isinstance(error, OSError | SteeringError):
@@ -71,6 +74,18 @@ class Peer:
         if wanted and answer.parcel == Parcel() and lacking(answer.holdings, wanted):
             raise Unavailable(f"gateway{self.index} has lost what it held")
         return answer.parcel
+
+    async def _ask(self, wanted: Holdings, given: Parcel, begins_backup: bool) -> Traded:
+        """It asks again until it knows the notes of every shelf that the answer names."""
+        first = last = await self._neighbour.ask(tree.Trade(wanted, given, begins_backup, list(self._shelves)))
+        while not last.trouble:
+            named = last.holdings.shelves
+            shelves = {key: it if it.notes else self._shelves.get(it.digest, it) for key, it in named.items()}
+            self._shelves = {it.digest: it for it in shelves.values() if it.notes}
+            if len(self._shelves) == len(shelves):
+                return Traded(replace(last.holdings, shelves=shelves), first.parcel)
+            last = await self._neighbour.ask(tree.Trade(Holdings(), Parcel(), False, list(self._shelves)))
+        return last
 
     def offers(self, ours: Holdings, theirs: Holdings) -> Holdings:
         """What to ask for, of what it once held. A newer note may say that those turns have been dropped since."""
@@ -211,7 +226,7 @@ class Copies:
     async def serve(self, link: Link, trade: tree.Trade) -> None:
         def work(store: Store) -> Traded:
             store.take(trade.given)
-            return Traded(store.holdings(), store.give(trade.wanted))
+            return Traded(abridged(store.holdings(), trade.known_shelves), store.give(trade.wanted))
 
         try:
             link.send(await self.here(work))

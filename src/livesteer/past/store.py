@@ -17,8 +17,9 @@ import shutil
 import sqlite3
 import sys
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,7 @@ from msgspec.structs import replace
 from livesteer.log.disk import sync_folder
 from livesteer.log.sqlite_files import Ownership, reading
 from livesteer.past import spans
+from livesteer.past.shelves import DROPPED_MAPS, Versions, lacking_notes
 from livesteer.past.stretches import Row, stretches
 from livesteer.wire import codec
 from livesteer.wire.past import Holdings, Note, Parcel, Segment, Spans, Stretch, Turn, Version
@@ -37,8 +39,9 @@ SEGMENT_TURNS_MAX = 2048
 SEGMENT_BYTES_MAX = 16 << 20
 FREE_BYTES_MIN = 256 << 20  # left for the log, which may share the disk
 STEP_MAX = 1 << 62
+NOTE_BYTES = 1024  # what a note takes beside its data: its row, and its name in a gateway's memory
 
-_PARCEL_BYTES = 4 << 20
+_PARCEL_BYTES, _PARCEL_NOTES = 4 << 20, 4096
 _NOTES_SHARE = 8  # Notes may take all but this part of FREE_BYTES_MIN, since they hold the final maps.
 _SPARE_BYTES_MIN = 1 << 20
 _CRC_BYTES, _UNCHECKED = 4, 0
@@ -80,13 +83,13 @@ def path_of(folder: Path, log_id: str, gateway: int) -> Path:
 
 
 def lacking(ours: Holdings, theirs: Holdings) -> Holdings:
-    """What they hold and we don't."""
+    """What they hold and we don't, with no more notes than suit one parcel."""
     turns = {attempt: spans.without(it, ours.turns.get(attempt, [])) for attempt, it in theirs.turns.items()}
     gone_attempt, gone_turn = ours.notes.get(_DROPPED, (0, 0))
     turns[gone_attempt] = spans.without(turns.get(gone_attempt, []), [(0, gone_turn + 1)])
     return Holdings(
         {attempt: it for attempt, it in turns.items() if it and attempt >= gone_attempt},
-        {name: it for name, it in theirs.notes.items() if name not in ours.notes or it > ours.notes[name]},
+        dict(islice(lacking_notes(ours, theirs), _PARCEL_NOTES)),
     )
 
 
@@ -123,8 +126,8 @@ class Store:
         self._crc = {table: _crc_column(database, table, read_only) for table in _CHECKED}
         self._counts = bool(database.execute("SELECT * FROM past_counts").fetchone())
         notes = database.execute("SELECT name, major, minor FROM past_notes")
-        self._notes: dict[str, Version] = {name: (major, minor) for name, major, minor in notes}
-        self._shown_notes: dict[str, Version] | None = None  # `holdings` gives this copy until a note changes.
+        self._notes = Versions()
+        self._notes.update((name, (major, minor)) for name, major, minor in notes)
         self.added_note_bytes = 0  # since the store was opened
         for id, attempt, last_step, size, turns in self._sound("past_segments", "id, attempt, last_step, size, turns"):
             self._list_segment(id, Segment(attempt, _decode_spans(turns), last_step, []), size)
@@ -161,8 +164,13 @@ class Store:
 
     def holdings(self) -> Holdings:
         """The caller must not change them."""
-        self._shown_notes = self._shown_notes or dict(self._notes)
-        return Holdings(dict(self._turns), self._shown_notes, self._counts)
+        loose, shelves = self._notes.shown()
+        return Holdings(dict(self._turns), loose, self._counts, shelves)
+
+    @property
+    def versions(self) -> Mapping[str, Version]:
+        """Of all its notes. Unlike `holdings`, they change with the store."""
+        return self._notes
 
     def begin_to_count(self) -> None:
         if not self._counts:
@@ -278,7 +286,7 @@ class Store:
                 except sqlite3.DatabaseError:
                     self.is_damaged = True
                     del held[key]  # type: ignore[arg-type]
-        self._turns, self._shown_notes = {}, None
+        self._turns = {}
         for segment, _ in self._segments.values():
             self._hold(segment.attempt, segment.turns)
         for turn in self._recent:
@@ -327,13 +335,16 @@ class Store:
             self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def _lacks(self, attempt: int, turns: list[spans.Span]) -> bool:
-        return bool(lacking(Holdings(self._turns, self._notes), Holdings({attempt: turns})))
+        return bool(lacking(Holdings(self._turns, self._notes.loose), Holdings({attempt: turns})))
 
     def _put(self, note: Note) -> None:
-        if note.name not in self._notes or note.version > self._notes[note.name]:
+        if self._notes.is_news(note.name, note.version):
             self._write("past_notes", note.name, *note.version, note.data)
-            self._notes[note.name], self._shown_notes = note.version, None
-            self.added_note_bytes += len(note.data)
+            self._notes[note.name] = note.version
+            self.added_note_bytes += NOTE_BYTES + len(note.data)
+            for name in self._notes.shelved_up_to(note.version) if note.name == DROPPED_MAPS else ():
+                self._database.execute("DELETE FROM past_notes WHERE name = ?", (name,))
+                del self._notes[name]
 
     def _hold(self, attempt: int, turns: list[spans.Span]) -> None:
         self._turns[attempt] = spans.union([*self._turns.get(attempt, ()), *turns])

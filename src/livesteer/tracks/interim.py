@@ -15,7 +15,6 @@ from typing import Any
 from livesteer.model.beats import intervals_in
 
 FOLDER = "maps"  # in a node's, with a folder for each map and a file there for each rank
-STORED_MAX = 1024  # A track's map replaces the one that is so many multiples older.
 WAITING_MAX, WAITING_BYTES_MAX = 2048, 256 << 20  # of one rank's shares in shared memory. Others go to the disk.
 
 

@@ -79,13 +79,21 @@ class Note(Struct, array_like=True):
     data: bytes
 
 
+class Shelf(Struct, array_like=True, frozen=True):
+    """The versions of some interim maps' notes; see `past.shelves`."""
+
+    digest: int
+    notes: dict[str, Version]  # A message may leave them out.
+
+
 class Holdings(Struct, array_like=True, tag=True):
     turns: Spans = {}
     notes: dict[str, Version] = {}
     counts: bool = False  # towards a majority; see `past.peers`
+    shelves: dict[str, Shelf] = {}
 
     def __bool__(self) -> bool:
-        return bool(self.turns or self.notes)
+        return bool(self.turns or self.notes or self.shelves)
 
 
 class Parcel(Struct, array_like=True, tag=True):

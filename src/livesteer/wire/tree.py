@@ -354,6 +354,7 @@ class Trade(Message):
     wanted: Holdings
     given: Parcel
     begins_backup: bool = False  # If True, the gateway first stores what waits on the nodes.
+    known_shelves: list[int] = []  # The answer leaves out the notes of the shelves with these digests.
 
 
 class Keep(Message):

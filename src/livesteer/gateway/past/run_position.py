@@ -19,6 +19,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.past.owed import Reach
 from livesteer.past.peers import Copies
 from livesteer.past.series import Lineage, lineage_of
+from livesteer.past.shelves import attempts_in
 from livesteer.past.store import Store
 from livesteer.wire import codec
 from livesteer.wire.past import Note, Parcel, Version
@@ -50,7 +51,7 @@ class RunPosition:
         began_at = next((step for attempt, _, step in log.origins[-1:] if attempt == log.attempt), None)
         if began_at is None or (log.last_step is not None and log.last_step > began_at):
             return log.attempt
-        known = [self._run_state.attempt * self._has_stepped, *held.turns, *[it[0] for it in held.notes.values()]]
+        known = [self._run_state.attempt * self._has_stepped, *held.turns, *attempts_in(held)]
         return min(max(known), log.attempt) or log.attempt
 
     @property
