@@ -9,6 +9,7 @@ whichever gateways the copies pass through, and this file only has to see that e
   For a while after it, a command that is near its deadline is refused here, since a gateway may keep it waiting.
 - A command whose deadline passes is in doubt. Its caller gets Unavailable with the ticket, it is still sent until it
   is settled, and no new command is sent before then.
+- A doubt can't be settled before the commands ahead of it are. So once it is old, they stop waiting for the budget.
 - If every copy of the oldest command was refused on arrival, none can reach the log, so it may be refused here.
   Its number is then never filled, which also dooms all copies of its successors: they start afresh under a new name.
   If some copy may yet reach the log, the command is withdrawn instead, and the log says which came first.
@@ -23,7 +24,7 @@ from __future__ import annotations
 import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
-from itertools import islice
+from itertools import islice, takewhile
 from random import Random
 from typing import Any
 
@@ -39,11 +40,13 @@ WAITING_BYTES_MAX = 1 << 30
 FLIGHT_MAX = 128
 FLIGHT_BYTES_MAX = 8 << 20
 OVERDUE_S = 1.0
+DOUBT_S = 20.0  # An overload may keep a command in doubt for so long after its deadline.
 # Under overload, a command with less time left is refused, not sent and left in doubt.
 ANSWER_S = WAIT_FOR_TURN_S + 0.15
 FORGOTTEN = "forgotten"  # A Failure has this code if the log no longer knows this client.
 UNLOGGED = "unlogged"  # A restored log gives this code, since it also knows that no copy of the command is in the run.
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
+_GIVEN_UP = "the command was given up, and will never apply"
 
 Upload = Callable[[], Coroutine[Any, Any, list[Blob]]]
 
@@ -144,7 +147,7 @@ class Pipeline:
                     return
             self._waiting_bytes -= self._waiting.popleft().size
             if order.acked.done():
-                self._settle(order, Unavailable("the command was given up before it was sent"))
+                self._settle(order, Unavailable(_GIVEN_UP))
             elif order.upload and (error := order.upload.exception()):
                 self._settle(order, error if isinstance(error, SteeringError) else Unavailable(repr(error)))
             elif link is not None:
@@ -158,7 +161,8 @@ class Pipeline:
             return
         self._retry_at = None
         self._progress_at = self._loop.time()
-        for order in list(islice(self._flight, self._window)):
+        withdrawals = len(list(takewhile(lambda it: it.submit.void, self._flight)))  # The budget holds none back.
+        for order in list(islice(self._flight, max(self._window, withdrawals))):
             if order.link is link or order.settled.is_set():
                 continue
             if self._overload and not order.live_copies and self._is_too_late(order):
@@ -282,14 +286,25 @@ class Pipeline:
         if isinstance(error, Unavailable):
             if again:  # A sound gateway's copy of the log can be a moment behind this client's acks.
                 self._gateways.shun(link)
-        elif isinstance(error, Overloaded) and now + wait_s + ANSWER_S < order.deadline:
-            pass
-        elif not order.live_copies:
+            return
+        in_the_way = self._up_to_an_old_doubt(now) if isinstance(error, Overloaded) else []
+        if isinstance(error, Overloaded) and not in_the_way and now + wait_s + ANSWER_S < order.deadline:
+            return
+        if not order.live_copies:
             if wait_s > OVERDUE_S:  # So long a wait is for an expensive command alone, and says nothing about the next.
                 self._calm_at = now
             self._refuse_oldest(order.setback or error)
-        else:
-            order.submit.void = True
+            return
+        for it in in_the_way or [order]:
+            if not it.submit.void:
+                it.submit.void, it.setback = True, error
+
+    def _up_to_an_old_doubt(self, now: float) -> list[PendingCommand]:
+        """The last command that has been in doubt for too long, with all before it."""
+        orders = [it for it in self._flight if not it.settled.is_set()]
+        while orders and not (orders[-1].live_copies and now > orders[-1].deadline + DOUBT_S):
+            orders.pop()
+        return orders
 
     def _expire(self, order: PendingCommand, error: SteeringError) -> None:
         if not order.submit.seq:
@@ -321,6 +336,8 @@ class Pipeline:
     def _rename(self) -> None:
         """Put the unsettled commands, none of which can ever be logged as numbered, back at the head of the queue."""
         for order in reversed(self._flight):
+            if order.acked.done():
+                self._settle(order, Unavailable(_GIVEN_UP))
             if order.settled.is_set():
                 continue
             self._forget_copies(order)
