@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import time
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,6 +31,11 @@ class Usage:
             tasks = Path(f"/proc/{pid}/task").glob("*/schedstat")
             cpu_s = sum(int(task.read_text().split()[0]) for task in tasks) / 1e9
             return cls(pid, cpu_s, private_mb(pid), process.num_fds(), process.num_threads())
+
+
+def cpu_clock_s(pid: int) -> float:
+    """All threads' CPU time, to the nanosecond. Raises OSError once the process has ended."""
+    return time.clock_gettime(~pid << 3 | 2)  # as clock_getcpuclockid(3) makes it
 
 
 def private_mb(pid: int) -> float:

@@ -74,6 +74,8 @@ class Client:
         verdict.faults += phase.faults
         row = {"case": self.run.name, "load": step.load if step.kind != "faults" else "faults"} | phase.row
         row["cpu_percent"] = self.reports.cpu_percent([phase.span])
+        if step.kind == "steady":
+            row["agent_ms"] = round(row["cpu_percent"]["agent"]["median"] / 100 * row["step_ms"], 2)
         if row["queries"]:
             seconds = phase.span[1] - phase.span[0]
             totals = {role: figures["all"] for role, figures in row["cpu_percent"].items()}
@@ -131,6 +133,9 @@ def _print(row: dict[str, Any]) -> None:
         f"{role} {it['median']:.0f}/{it['most']:.0f}" for role, it in row["cpu_percent"].items() if "bare" not in role
     )
     print("    % of a core, median/most: " + ", ".join(busiest))
+    if "agent_ms" in row:
+        load = "" if row["queries"] else " with no query"
+        print(f"    the median agent's CPU time{load}: {row['agent_ms']:g} ms a step")
     if kinds := row.get("p99_by_kind"):
         print("    p99: " + ", ".join(f"{kind} {report.brief(ms)}" for kind, ms in kinds.items() if kind != "queries"))
     for line in breakdown.lines(row):

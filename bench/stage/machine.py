@@ -21,7 +21,7 @@ from bench.setting import flags
 from bench.stage.reports import Report, join
 from bench.stage.script import FREEZE_S, Fault, Script
 from bench.timeline import marks
-from bench.usage import private_mb
+from bench.usage import cpu_clock_s, private_mb
 
 REPORT_EVERY_S, FAMILY_EVERY_S = 1.0, 10.0
 END_S, LINGER_S = 10.0, 1.5
@@ -133,11 +133,13 @@ class Machine:
             report.cpu_s[role] = report.memory_mb[role] = 0.0
             # Reading every rank each second would itself take a share of a small machine.
             for member in self._families[role][: 1 if role == "ranks" else None]:
-                with suppress(psutil.NoSuchProcess):
-                    report.cpu_s[role] += sum(member.cpu_times()[:2])
+                with suppress(OSError):
+                    report.cpu_s[role] += cpu_clock_s(member.pid)
                     report.memory_mb[role] = max(report.memory_mb[role], private_mb(member.pid))
             if process.poll() is not None:
                 report.ended.append(role)
+            elif role == "agent":  # Its supervisor runs on the ranks' cores too.
+                report.cpu_s[role] += cpu_clock_s(process.pid)
         with suppress(FileNotFoundError), (self._data / "steps").open() as log:
             log.seek(self._steps_sent)
             text = log.read()

@@ -155,7 +155,7 @@ class Reports:
             for name, share in (used | {f"{kind} machine": machine}).items():
                 shares[name].append(share)
         return {
-            name: {"median": round(statistics.median(some), 2), "most": round(max(some), 2), "all": round(sum(some), 2)}
+            name: {"median": round(statistics.median(some), 3), "most": round(max(some), 2), "all": round(sum(some), 2)}
             for name, some in sorted(shares.items())
         }
 

@@ -14,6 +14,10 @@ from bench.waits import Steps
 RELEASE = PHASES.index("reduction")
 SOLVER, STEERING = [0, 1, 2, RELEASE], [PHASES.index("before"), PHASES.index("after")]
 LAST_NAMED = 3
+CPU_LINE = (
+    "steering's CPU time on the median machine: {percent:g}% "
+    "(ms of a core a step: end_step {end_step_ms:g}, agent {agent_ms:g}, solver {solver_ms:g})"
+)
 
 
 def of_steps(rows: np.ndarray, hosts: Sequence[str]) -> dict[str, Any]:
@@ -42,6 +46,7 @@ def _of_kind(rows: np.ndarray, at: np.ndarray, length_s: np.ndarray, hosts: Sequ
         "steps": len(length_s),
         "step_ms": _ms(length_s.mean()),
         "stencil_ms": _ms((rows["cpu_s"][:, :, PHASES.index("stencil")] / rows["cores"]).mean()),
+        "cpu": _cpu(dict(use)),
         "finished_ms": {
             name: _ms(np.percentile(at[:, :, place], [50, 90, 100], axis=0).mean(axis=1))
             for place, name in enumerate((PHASES[-1], *PHASES[:-1]))
@@ -53,6 +58,14 @@ def _of_kind(rows: np.ndarray, at: np.ndarray, length_s: np.ndarray, hosts: Sequ
         },
         "last": {hosts[it]: round(100 * often[it] / len(last)) for it in np.argsort(-often)[:LAST_NAMED] if often[it]},
     }
+
+
+def _cpu(use: dict[str, np.ndarray]) -> dict[str, float]:
+    """Medians over the machines. Steering's CPU time is the ranks' in `end_step` and the agent's, over the solver's."""
+    solver_s, ranks_s, agent_s = (use[name].mean(axis=1) for name in ("solver", "end_step", "agent"))
+    parts = {"solver_ms": solver_s, "end_step_ms": ranks_s, "agent_ms": agent_s}
+    share = np.median((ranks_s + agent_s) / solver_s)
+    return {name: round(1e3 * np.median(it), 2) for name, it in parts.items()} | {"percent": round(100 * share, 2)}
 
 
 def _use(rows: np.ndarray, length_s: np.ndarray) -> list[tuple[str, np.ndarray]]:
@@ -93,6 +106,7 @@ def lines(row: dict[str, Any]) -> Iterator[str]:
 
     for kind, it in row.get("timeline", {}).items():
         yield f"{it['steps']} {kind} steps of {it['step_ms']:g} ms; the mean core's stencils took {it['stencil_ms']:g}"
+        yield f"  {CPU_LINE.format(**it['cpu'])}"
         yield f"  half/90%/all of the machines had finished: {listed(it['finished_ms'])}"
         yield from (f"  {which}: {listed(use)}" for which, use in it["use"].items())
         yield f"  last in % of the steps: {listed(it['last'])}"

@@ -13,6 +13,8 @@ from typing import Any
 import numpy as np
 import psutil
 
+from bench.usage import cpu_clock_s
+
 FOLDER_NAME = "BENCH_TIMELINE"  # of the environment variable
 # A step's phases, in order. `before` and `after` are the parts of `end_step` on either side of its first reduction.
 PHASES = ("halo", "stencil", "regrid", "before", "reduction", "after")
@@ -110,21 +112,21 @@ class _Counters:
         self._stage = next(it for it in psutil.Process().parents() if "stage" in it.cmdline())
         self._cores = {f"cpu{core}".encode() for core in self._stage.cpu_affinity()}
         self._files = [os.open(path, os.O_RDONLY) for path in ("/proc/stat", "/proc/net/dev")]
-        self._agent_s: dict[int, float] = {}  # by CPU clock: the last reading, which stays if its process is killed
+        self._agent_s: dict[int, float] = {}  # by process: the last reading, which stays if it is killed
 
     def find_agent(self) -> None:
         for process in self._stage.children(recursive=True):
             with suppress(psutil.NoSuchProcess):
                 if "agent" in process.cmdline():
-                    self._agent_s[~process.pid << 3 | 2] = 0.0  # as clock_getcpuclockid(3) makes it
+                    self._agent_s[process.pid] = 0.0
 
     def read(self) -> tuple[float, ...]:
         stat, links = (os.pread(file, 1 << 16, 0).splitlines() for file in self._files)
         ticks = [words for line in stat if line.startswith(b"cpu") and (words := line.split())[0] in self._cores]
         devices = [line.split() for line in links[2:] if b"lo:" not in line]
-        for clock in self._agent_s:
+        for pid in self._agent_s:
             with suppress(OSError):
-                self._agent_s[clock] = time.clock_gettime(clock)
+                self._agent_s[pid] = cpu_clock_s(pid)
         return (
             *(sum(int(it[column]) for it in ticks) / os.sysconf("SC_CLK_TCK") for column in (4, 5, 8)),
             sum(self._agent_s.values()),

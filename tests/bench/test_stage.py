@@ -34,6 +34,7 @@ def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path):
         assert [machine.wait(500) for machine in machines[::-1]] == [0, 0, 0]
     gather, turns, faults = map(json.loads, (tmp_path / "2" / "results.jsonl").read_text().splitlines())
     assert gather["gathers"][0]["bytes"] > 0
+    assert gather["agent_ms"] > 0
     assert turns["turns"] >= 2
     assert {kind for kind, it in turns["timeline"].items() if it["steps"]} == {"bare", "steered"}
     (rows,) = np.load(tmp_path / "2" / "timeline-ordinary-1.npz").values()

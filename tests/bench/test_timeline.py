@@ -38,6 +38,14 @@ def test_the_slow_host_and_its_cost_are_found_whatever_the_clocks_say(skew_s):
     assert (steered["use"]["first 90%"]["end_step"], steered["use"]["last"]["end_step"]) == (5, 10)
 
 
+def test_steerings_cpu_time_is_the_median_machines_ranks_and_agent_over_its_solver():
+    rows = steps_with_one_slow_host(np.zeros(len(HOSTS)))
+    rows["agent_s"], rows["agent_s"][3] = 0.002, 0.5
+    timeline = breakdown.of_steps(rows, HOSTS)
+    assert timeline["steered"]["cpu"] == {"solver_ms": 50, "end_step_ms": 5, "agent_ms": 2, "percent": 14}
+    assert any("steering's CPU time on the median machine: 14%" in it for it in breakdown.lines({"timeline": timeline}))
+
+
 def test_a_machine_has_its_last_ranks_times_and_all_ranks_cpu_time(tmp_path):
     ranks = steps_with_one_slow_host(np.zeros(len(HOSTS)))[6:8]
     ranks[0].tofile(tmp_path / "0.rows")
