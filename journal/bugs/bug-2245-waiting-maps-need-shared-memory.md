@@ -1,11 +1,15 @@
-# Bug 2245: Maps on the nodes' disk wait for a resume once shared memory is gone
+# Bug 2245: Maps on the nodes' disk waited for a resume once shared memory was gone
 
-State: open
+State: fixed
 
-A model found it with [bug 2243](bug-2243-waiting-rows-need-shared-memory.md). The maps stay in the run's folder, and reading one raises. A resume stores them.
+A model found it with [bug 2243](bug-2243-waiting-rows-need-shared-memory.md). The maps stayed in the run's folder, and reading one raised. Only a resume stored them.
 
-**Cause.** A gateway asks for maps only once it has the ranks' list of tracks, and it counts the nodes' answers by that attempt's ranks.
+**Cause.** A gateway asked for maps only once it had the ranks' list of tracks. An agent said that it held some only if they were of an attempt before the log's.
 
-**Fix.** None has been built. The gateway would have to count nodes by the size that their offers name, and to ask without a list.
+**Fix.** An agent with no ranks says so of every attempt, and answers a gateway that knows no attempt. Such nodes were already asked and counted after a resume that had left them out, and a gateway now does that with no ranks too, and for a backup.
 
-**Test.** `test_the_roles_alone_store_the_maps_of_nodes_that_have_lost_their_memory` is expected to fail.
+A wrong guess: we took such an agent's attempt for 0. It learns the log's from the gateway.
+
+**Test.** `test_the_roles_alone_store_the_maps_of_nodes_that_have_lost_their_memory` failed before. It now also reads each map.
+
+**Cost.** None.

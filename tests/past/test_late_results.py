@@ -5,13 +5,14 @@ from __future__ import annotations
 import asyncio
 import shutil
 
+import pytest
+
 from livesteer.agent.keeper import Keeper
 from livesteer.frames import outbox
 from livesteer.gateway.run_state import RunState
 from livesteer.tracks.spill import FOLDER
 from tests.past.ponds import DEPTH, POND, branch, end, reach, resume
 from tests.simulator.world import World
-from tests.support import unmet
 from tests.support.past.branches import added, keep, stands
 from tests.support.past.records import PROBE, SHAPE, do, read, start, stop
 
@@ -112,8 +113,8 @@ def test_a_branch_that_waits_for_an_agent_soon_notices_sigterm(monkeypatch):
         assert world.job.step > held_at
 
 
-@unmet("bug 2245: a gateway with no ranks asks no node for its maps")
-def test_the_roles_alone_store_the_maps_of_nodes_that_have_lost_their_memory():
+@pytest.mark.parametrize("first", ["gateway", "agents"])
+def test_the_roles_alone_store_the_maps_of_nodes_that_have_lost_their_memory(first):
     with World(POND) as world:
         keep(start(world), keep_every=10)
         world.run(1)
@@ -123,7 +124,15 @@ def test_the_roles_alone_store_the_maps_of_nodes_that_have_lost_their_memory():
         for name, node in zip(agents(world), world.cluster.nodes, strict=True):
             stop(world, name)
             shutil.rmtree(world.cluster.node_dir(node), ignore_errors=True)
-        for name in ("gateway0", *agents(world)):
+        steps = {
+            int(it.name.split("_")[2]) for it in world.folder.glob(f"runs/sim/{FOLDER}/*/maps/*") if any(it.iterdir())
+        }
+        for name in ("gateway0", *agents(world)) if first == "gateway" else (*agents(world), "gateway0"):
             world.start(name)
+            world.run(2)
         world.run(20)
-        assert not list(world.folder.glob(f"runs/sim/{FOLDER}/*/maps/*/*"))
+        assert not list(world.folder.glob(f"runs/sim/{FOLDER}/*/maps/*/*")) and len(steps) > 3
+        user = world.user("bo")
+        for step in steps:
+            found = user.call(lambda run, step=step: run["sea"].kept("peak", at_step=step))
+            assert (found.step, found.complete) == (step, True)

@@ -190,7 +190,8 @@ class Agent:
         """The attempts that take no more steps here, so that the gateways know where their turns end."""
         attempt = self.frames.attempt
         first_going = attempt if self.frames.readers and not self.has_ended else attempt + 1
-        is_holder = any([it < attempt for it in finals.attempts_in(self._spill.folders)])
+        first_with_ranks = attempt if self.frames.readers else attempt + 1
+        is_holder = any([it < first_with_ranks for it in finals.attempts_in(self._spill.folders)])
         holders = bits.pack(is_holder and 1 << self.cluster.nodes.index(self.node))
         if (offers := tree.Offers(self._backlog.offers(first_going), holders)) != self._offered:
             self._offered = offers

@@ -85,7 +85,7 @@ class Answerer:
 
         try:
             if ask and (service := self.services.get(ask.view)):
-                if batch.attempt != self._frames.attempt:
+                if batch.attempt != self._frames.attempt and (self._frames.readers or not ask.beyond):
                     raise Abort
                 return self.messages(batch, self._serve(service, ask, self.frame_of(batch) if batch.serial else None))
             return self.messages(batch, self._read_quickly(batch, hurry))

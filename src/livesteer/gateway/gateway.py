@@ -350,7 +350,7 @@ class Gateway:
         with suppress(SteeringError, TimeoutError):  # The backup then has what is stored.
             async with asyncio.timeout(timeout_s):
                 await self.past.collector.drain(1.0)
-                if self.run_state.monitors.revision and self.run_state.heard:
+                if (self.run_state.monitors.revision and self.run_state.heard) or self.tracks.holders:
                     await self.tracks.store_finals(self._loop.time() + timeout_s)
 
     async def _trade(self, link: Link, trade: tree.Trade) -> None:

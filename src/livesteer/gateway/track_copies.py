@@ -55,7 +55,7 @@ class TrackCopies:
 
     def follow(self) -> None:
         """Call it when the monitors may have changed."""
-        if (not self._task or self._task.done()) and self._run_state.monitors.revision:
+        if (not self._task or self._task.done()) and (self._run_state.monitors.revision or self._tracks.holders):
             self._task = asyncio.ensure_future(self._keep_up())
 
     async def close(self) -> None:

@@ -124,14 +124,19 @@ class Tracks:
 
     @property
     def holders(self) -> int:
-        """The nodes that hold an earlier attempt's final maps, whether they have ranks now or not."""
+        """The nodes that hold maps of an attempt whose ranks they no longer have."""
         return self._tallies.holders
+
+    @property
+    def _beyond(self) -> int:
+        """For a `tree.Ask` that the `holders` answer too, even if there are no ranks."""
+        return self._run_state.everyone.bit_length() or 1
 
     async def store_finals(self, deadline: float) -> None:
         """Store the maps that ranks have left on their nodes, and ack those. It raises if another try may do more."""
-        run_state, store = self._run_state, self._store
+        store = self._store
         async with self._storing:
-            offers, stored = await self.offers([]) if run_state.published else [], []
+            offers, stored = await self.offers([]) if self._run_state.published or self.holders else [], []
             store.offered = [it for it in offers if it.step is None]
             for offer in store.offered:
                 version = version_of(offer.attempt, offer.order.closed_step or 0, True)
@@ -207,7 +212,7 @@ class Tracks:
         return -1 if step is None else int(step)
 
     async def _ask_all(self, view: str, args: dict[str, Any]) -> Any:
-        run_state, beyond = self._run_state, self._run_state.everyone.bit_length()
+        run_state, beyond = self._run_state, self._beyond
         value, ranks = await self._tallies.ask_nodes(run_state.attempt, view, args, _BAND_S, True, beyond)
         if (run_state.heard | self.holders << beyond) & ~ranks:
             raise Unavailable("a node has not said which forgotten tracks it holds")
@@ -385,7 +390,7 @@ class Tracks:
         }
         bands, accounts, args["attempt"] = list(tiles.bands(_BAND_SAMPLES)), list[Account](), attempt
         living, heard = (run_state.attempt, (1 << size) - 1) if size else (attempt, run_state.everyone)
-        everyone, beyond = heard, size and run_state.everyone.bit_length()
+        everyone, beyond = heard, size and self._beyond
 
         async def read(band: tuple[int, int]) -> int:
             wait_s = min(max((deadline - self._loop.time()) / 2, _POLL_S), _BAND_S)
