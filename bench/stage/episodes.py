@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from bench.answers import Patches, patch_boxes
-from bench.record import Asked, Record
+from bench.record import Asked, Ordered, Record
 from bench.stage.script import FREEZE_S
 from bench.waits import Steps, percentile
 from bench.workload import sample_points
@@ -26,7 +26,8 @@ def episodes(
     """A row for each fault, and for each other spell of slow or failed queries. The first `calm_s` had no fault.
 
     Service is back when the last slow or failed query has ended. `cut_off` has the ranks that a fault leaves with no
-    way to them. Queries that need those meanwhile are counted apart.
+    way to them. Queries that need those meanwhile are counted apart. A request is booked to the last fault that began
+    before it ended or became slow, since a fault also hits those that are under way.
     """
     begin, end = record.header.measured
     asked = sorted((it for it in record.asked if it.due >= begin), key=lambda it: it.due)
@@ -37,15 +38,20 @@ def episodes(
     calm = [wait for it in asked if it.due < begin + calm_s and (wait := wait_s(it)) < math.inf]
     slow_s = SLOW_FACTOR * percentile(calm or [0.0], 0.99) + SLOW_MARGIN_S
     bad = [it for it in asked if wait_s(it) > slow_s]
-    starts, early_s = list(caused), min(slow_s, 1.0)  # a fault also hits the queries that are under way
+
+    def booked_at(it: Asked | Ordered) -> float:
+        return min(it.due + slow_s, it.done if isinstance(it, Asked) else it.confirmed or math.inf)
+
+    starts = [(at, at, cause) for at, cause in caused]  # Requests are booked to each from its first time on.
     for it in bad:
-        if not any(at - early_s <= it.due < at + EPISODE_S for at, _ in starts):
-            starts.append((it.due, UNEXPLAINED))
+        if not any(since <= booked_at(it) and it.due < at + EPISODE_S for since, at, _ in starts):
+            starts.append((booked_at(it), it.due, UNEXPLAINED))
     starts.sort()
     rows = []
-    for (at, cause), (until, _) in zip(starts, [*starts[1:], (end + early_s, "")], strict=False):
+    for (since, at, cause), (until, *_) in zip(starts, [*starts[1:], (math.inf,)], strict=False):
         inside, hit, orders = (
-            [it for it in some if at - early_s <= it.due < until - early_s] for some in (asked, bad, record.ordered)
+            [it for it in some if since <= booked_at(it) < until and it.due < end]
+            for some in (asked, bad, record.ordered)
         )
         own = []
         if cause in cut_off:

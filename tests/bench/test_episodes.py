@@ -28,3 +28,16 @@ def test_only_queries_that_need_a_lost_agent_while_it_is_away_are_counted_apart(
     assert after_a_fault(right, (RIGHT, 5.5, 8.5)) == (0, 0, 1)
     assert after_a_fault(right, (RIGHT, 5.5, 8.5), (LEFT, 5.5, 7.0)) == (2, 1, 1)
     assert after_a_fault(right, (RIGHT, 8.5, 9.5)) == (4.5, 1, 0)
+
+
+def test_a_query_that_was_under_way_at_a_long_step_is_booked_to_the_fault_that_hit_it():
+    """Calm queries take 2 s. One is refused before the second fault, and one waits through it in vain."""
+    calm, refused, lost = (1.0, 3.0, "ok"), (10.0, 10.1, "overloaded"), (9.0, 14.0, "unavailable")
+    question = Question("max", "age", LEFT)
+    asked = [Asked(0, question, due, due, done, status, step=1) for due, done, status in (calm, lost, refused)]
+    record = Record(Header(Load(0, 20, warm_up_s=0), Grid((0, 0, 1, 1), (8, 8)), 0.0), asked=asked)
+    rows = episodes(record, Steps.seen(record), [(6.0, "first"), (11.5, "second")], 4.0, {})
+    assert [(it["cause"], it["error"], it["back_s"]) for it in rows] == [
+        ("first", "1 overloaded", 4.1),
+        ("second", "1 unavailable", 2.5),
+    ]
