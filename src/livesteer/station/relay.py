@@ -84,6 +84,19 @@ class Relay:
         for child in children.holders_of(stand.attempt) if isinstance(stand, tree.Recall) else children.current:
             self._step_batcher.take_along(child.link, stand)
 
+    def repeat(self, gateway: Link, repeat: tree.Repeat) -> None:
+        self._gateways[repeat.batches[0].gateway] = gateway
+        fanout.send_to_ranks(self._children, repeat)
+
+    def pass_on(self, answers: tree.AnswersAgain) -> None:
+        """What is held goes first. Otherwise the gateway would drop all of that, since it has these ranks too."""
+        if self._timer:
+            self._timer.cancel()
+            self._send_held()
+        self._before_answers()
+        if gateway := self._gateways.get(answers.gateway):
+            fanout.send_up(gateway, answers)
+
     def take(self, child: Child, answers: tree.Answers) -> None:
         if answers.serial != tree.TURN:
             self._step_batcher.hear(answers)

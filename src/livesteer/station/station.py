@@ -99,6 +99,8 @@ class Station:
     def received(self, child: Child, message: Any) -> None:
         if type(message) is tree.Answers:
             self._relay.take(child, message)
+        elif type(message) is tree.AnswersAgain:
+            self._relay.pass_on(message)
         elif isinstance(message, tree.Want):
             self._feed.want(child.link, message.after)
         elif isinstance(message, Receipts):
@@ -111,13 +113,13 @@ class Station:
 
     def _orphaned(self) -> bool:
         """A gateway that restarts is back at once, and all agents shouldn't move for that."""
-        if any(uplink.link for uplink in self._uplinks):
+        if any(uplink.is_heard for uplink in self._uplinks):
             self._linked_at = self._loop.time()
         return self._loop.time() - self._linked_at > self._cluster.heartbeat_s
 
     def _above_s(self) -> float:
         """The least, since one slow gateway is no reason to leave this station."""
-        return min([it.lag_s for it in self._uplinks if it.link], default=0.0)
+        return min([it.lag_s for it in self._uplinks if it.is_heard], default=0.0)
 
     def _timings(self, gateway: int, stamp: float) -> tree.Timings:
         children = self._children
@@ -125,7 +127,7 @@ class Station:
         if now < self._cell_due_at[gateway]:
             return tree.Timings(stamp)
         self._cell_due_at[gateway] = now + _CELL_S
-        lags_s = [it.lag_s if it.link else None for it in self._uplinks]
+        lags_s = [it.lag_s if it.is_heard else None for it in self._uplinks]
         parents = {f"gateway{at}": it.release for at, it in enumerate(self._uplinks)}
         others = {name: it for name, it in (children.releases() | parents).items() if it and it != OURS}
         cell = tree.Cell(children.held_s, lags_s, children.node_timings(), others)
@@ -141,6 +143,8 @@ class Station:
     def _from_gateway(self, link: Link, message: Any) -> None:
         if type(message) is tree.Batch:
             self._relay.ask(link, message)
+        elif isinstance(message, tree.Repeat):
+            self._relay.repeat(link, message)
         elif isinstance(message, tree.Stand | tree.Recall):
             self._relay.stand(link, message)
         elif isinstance(message, tree.Keep):

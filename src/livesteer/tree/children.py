@@ -17,12 +17,11 @@ from livesteer.model.catalogue import Catalogue, newest
 from livesteer.model.cluster import Cluster
 from livesteer.model.release import OURS, Release, refusal
 from livesteer.tree.delays import Loss, Rate, Stamper
-from livesteer.tree.pulse import Pulse
+from livesteer.tree.pulse import DROP_AFTER_SILENCES, Pulse
 from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 
 SUMMARIES_KEPT = 4
-_DROP_AFTER_SILENCES = 5
 _GREETING_S = 10.0
 _STRANGERS_MAX = 4096
 _ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat, tree.Timings, tree.Offers))
@@ -125,7 +124,7 @@ class Children:
         self.current: list[Child] = []  # These children have ranks of the newest attempt.
         # It is the newest that any child has given, whether that can still be heard or not.
         self.catalogue = Catalogue()
-        self.attempt = self.size = self.registry_bytes = self.asked = self.skipped = 0
+        self.attempt = self.size = self.registry_bytes = self.asked = self.skipped = self.links_lost = 0
         self.lost: dict[str, tree.Member] = {}  # They are listed by node.
         self._cluster = cluster
         self._owner = owner
@@ -265,6 +264,8 @@ class Children:
         earlier = self.by_name.get(hello.name)
         if hello.stripe:
             return stripes.accept_for(earlier.link, link) if earlier else link.close()
+        if earlier and hello.is_spare and not self._is_unheard(self._silence_s(earlier)):
+            return link.close()  # It was this process that was held up.
         if earlier:
             earlier.link.close()
         self._joined += 1
@@ -361,6 +362,7 @@ class Children:
 
     def _lose(self, child: Child) -> None:
         del self.by_name[child.name]
+        self.links_lost += bool(child.roster.attempt)  # A child that has only tried this parent has sent no roster.
         if self._lists_ranks(child):
             logger.info("lost %s", child.name)
             _keep_latest(self.lost, child.members("lost"))
@@ -373,21 +375,27 @@ class Children:
         self.current = [it for it in self.by_name.values() if it.ranks and it.roster.attempt == self.attempt]
         self._owner.roster_changed(changed)
 
+    def _silence_s(self, child: Child) -> float:
+        """Any of a link's connections shows that the child lives, while another waits to resend a lost packet."""
+        return self._pulse.silence_s(max([it.heard_at for it in (child.link, *child.link.sides)]))
+
+    def _is_unheard(self, silence_s: float) -> bool:
+        """A child acts on the second beat that says so, and therefore the first goes before silence runs out."""
+        return silence_s > self._cluster.silence_s - 1.25 * self._cluster.heartbeat_s
+
     def _tick(self) -> None:
         now = self._loop.time()
         cluster = self._cluster
         orphaned = self._orphaned()
         for child in list(self.by_name.values()):
-            silence_s = self._pulse.silence_s(child.link.heard_at)
-            if silence_s > cluster.silence_s * _DROP_AFTER_SILENCES:
+            silence_s = self._silence_s(child)
+            if silence_s > cluster.silence_s * DROP_AFTER_SILENCES:
                 child.link.close()
             elif silence_s > cluster.silence_s and not child.silent:
                 child.silent = True
                 self._owner.roster_changed(child)
             if now - child.link.sent_at >= cluster.heartbeat_s * 0.9 or silence_s > cluster.heartbeat_s * 1.75:
-                # A child acts on the second such beat, so the first goes before silence runs out.
-                unheard = silence_s > cluster.silence_s - 1.25 * cluster.heartbeat_s
-                child.link.send(tree.Beat(unheard, orphaned))
+                child.link.send(tree.Beat(self._is_unheard(silence_s), orphaned))
         for link, since in list(self._strangers.items()):
             if self._pulse.silence_s(since) > _GREETING_S or len(self._strangers) > _STRANGERS_MAX:
                 link.close()

@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from livesteer.model import bits
 from livesteer.tree.children import Child, Children
 from livesteer.wire import tree
 from livesteer.wire.codec import LARGE_BYTES
@@ -49,6 +50,13 @@ def send(
     children.asked += len(asked)
     children.skipped += len(children.current) - len(asked)
     return asked, skipped, found
+
+
+def send_to_ranks(children: Children, repeat: tree.Repeat) -> None:
+    ranks = bits.unpack(repeat.ranks)
+    for child in children.current:
+        if child.ranks_ok & ranks:
+            child.link.send(repeat)
 
 
 def send_up(link: Link, answers: tree.Answers) -> None:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from livesteer.tree.delays import Lasting
 
+DROP_AFTER_SILENCES = 5  # Either end of a link gives it up only after so many.
 _HOLDUPS_MAX = 64
 
 

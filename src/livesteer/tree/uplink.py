@@ -16,6 +16,7 @@ from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
 from livesteer.model.release import Release, refusal
 from livesteer.tree import delays, topology
+from livesteer.tree.pulse import DROP_AFTER_SILENCES
 from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import Link, dial
 from livesteer.wire.tasks import keep_running
@@ -33,10 +34,11 @@ class Uplink:
     """Dials `addresses` in order until one answers, and goes back to the first when that is there again.
 
     Waking costs a node more than anything else that an idle agent does, so a child speaks in answer to its parent's
-    beats, and its one timer, for when silence would run out, is put back before it fires. A parent that falls silent is
-    left, as one that resets is. If its successor falls silent too, the fault is probably load, or ours, so the wait
-    doubles and a slow network doesn't cause endless reconnections. One beat before silence runs out, the others are
-    dialled, and one is taken if it answers while the first has still not spoken.
+    beats, and its one timer, for when silence would run out, is put back before it fires. One beat before that, the
+    others are dialled, and one is taken if it answers while the first has still not spoken. Once the parent
+    `is_silent`, it is dialled anew too. Its link is kept until another has been answered, or for several silences,
+    since a parent that is only held up will still read all that was sent. If a successor falls silent too, the fault is
+    probably load, or ours, so the wait doubles and a slow network doesn't cause endless reconnections.
 
     A parent says what it and the link add to a round trip. If that is slow, the others are tried in turn, ever more
     rarely, and one that is much better is taken. Each such move doubles the wait before the first is tried again.
@@ -65,7 +67,8 @@ class Uplink:
         self._compare_due = self._parent_admits = False
         self._home_s = _HOME_RETRY_S
         self.link: Link | None = None
-        self.dials = 0
+        self.is_silent = False
+        self.dials = self.links_made = 0
         self.release: Release | None = None  # The parent that last answered has this one, even if it was refused.
         self._refusals: set[str] = set()
         self._cluster, self._name, self._addresses = cluster, name, addresses
@@ -109,6 +112,10 @@ class Uplink:
             self.link.close()
 
     @property
+    def is_heard(self) -> bool:
+        return self.link is not None and not self.is_silent
+
+    @property
     def _troubled(self) -> bool:
         return self._orphaned or self._unheard or self._in_doubt
 
@@ -131,7 +138,7 @@ class Uplink:
                 turn, failures = turn + 1, failures + 1
                 # Once a few have failed, nothing may be started yet; don't have every node dial every station.
                 if failures >= min(count, 3):
-                    await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.link else 0.5)))
+                    await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.is_heard else 0.5)))
 
     def _away_s(self) -> float:
         """A station is usually back soon, and until its agents are, the others carry more than their share."""
@@ -216,7 +223,7 @@ class Uplink:
                 answered.set_result(None)
                 beat = message if isinstance(message, tree.Beat) else tree.Beat()
                 lag_s = max(beat.lag_s, admitted_s) + link_s  # Of the beats, only the first gives a lag.
-                if not self.link or at == self._at or (not beat.orphaned and is_worth(lag_s, self.lag_s)):
+                if not self.is_heard or at == self._at or (not beat.orphaned and is_worth(lag_s, self.lag_s)):
                     self.lag_s = beat.lag_s
                     self._adopt(link, at)
                     self._receive(link, message)
@@ -227,7 +234,7 @@ class Uplink:
                 answered.set_exception(ConnectionResetError())
                 answered.exception()
 
-        if self.link and (self._orphaned or self._in_doubt) and at == self._at:
+        if self.is_heard and (self._orphaned or self._in_doubt) and at == self._at:
             return False
         self.dials += 1
         self._seek_lone_station()
@@ -237,7 +244,7 @@ class Uplink:
                 link = await dial(self._addresses[at], _downward, first, closed, secure.tree_keys(self._cluster))
             if self.link and at == self._at and not self._troubled:
                 return False  # A greeting would make this parent drop the link that has just recovered.
-            link.send(tree.Hello.of(self._name))
+            link.send(tree.Hello.of(self._name, is_spare=bool(self.link) and at == self._at))
             async with asyncio.timeout(allowed_s + delays.SETTLED_S * measure):
                 await answered
         except OSError:
@@ -272,7 +279,8 @@ class Uplink:
             self._left_at = now
         link.on_message, link.on_close = self._receive, self._closed
         self.link, self._at, self._unheard_at = link, at, None
-        self._orphaned = self._unheard = self._in_doubt = False
+        self.links_made += 1
+        self._orphaned = self._unheard = self._in_doubt = self.is_silent = False
         self._catalogue, self._adopted_at = None, self._loop.time()
         self._check(link, self._adopted_at)
         if self._striped:
@@ -289,7 +297,7 @@ class Uplink:
 
     def _receive(self, link: Link, message: Any) -> None:
         kind, now = type(message), link.heard_at
-        self._in_doubt = False
+        was_silent, self.is_silent, self._in_doubt = self.is_silent, False, False
         if kind is tree.Beat:
             self._take_beat(message, now)
         elif kind is tree.Stamp:
@@ -298,7 +306,7 @@ class Uplink:
             self._cluster.adopt(message.topology)
         else:
             self._on_message(link, message)
-        if self._due_at - now < self._cluster.heartbeat_s * 1.5 and self._watch and not link.closed:
+        if (was_silent or self._due_at - now < self._cluster.heartbeat_s * 1.5) and self._watch and not link.closed:
             self._watch.cancel()
             self._check(link, now)
         if kind is tree.Beat and now - link.sent_at > self._cluster.heartbeat_s / 2:
@@ -320,14 +328,15 @@ class Uplink:
             self._patience = 1
         doubt_s = cluster.silence_s - min(cluster.heartbeat_s, cluster.silence_s / 3)
         may_doubt = len(self._addresses) > 1 and not self._in_doubt
-        left_s = link.heard_at + (doubt_s if may_doubt else cluster.silence_s) * self._patience - now
+        silence_s = cluster.silence_s * (DROP_AFTER_SILENCES if self.is_silent else 1)
+        left_s = link.heard_at + (doubt_s if may_doubt else silence_s) * self._patience - now
         if now - due_at > cluster.heartbeat_s / 2:  # it was this process that was held up: listen a little longer
             left_s = max(left_s, min(now - due_at, 2 * cluster.heartbeat_s))
         if left_s > 0.002:
             self._due_at = now + left_s
             self._watch = self._loop.call_later(left_s, self._check, link, self._due_at)
-        elif may_doubt:
-            self._in_doubt = True
+        elif not self.is_silent:
+            self._in_doubt, self.is_silent = True, not may_doubt
             self._changed.set()
             self._check(link, now)
         else:

@@ -46,10 +46,11 @@ class Hello(Message):
     stripe: bool = False  # True if this is an extra connection for that child's link.
     protocol: int = Release().protocol
     version: str = Release().version
+    is_spare: bool = False  # True if the child still has a link to this parent, which is kept if the parent hears it.
 
     @classmethod
-    def of(cls, name: str, stripe: bool = False) -> Hello:
-        return cls(name, stripe, OURS.protocol, OURS.version)
+    def of(cls, name: str, stripe: bool = False, is_spare: bool = False) -> Hello:
+        return cls(name, stripe, OURS.protocol, OURS.version, is_spare)
 
     @property
     def release(self) -> Release:
@@ -280,6 +281,22 @@ class Answers(Message, gc=False):
         mark = self.mark
         theirs = other.mark
         return (mark and (mark.step, mark.index)) == (theirs and (theirs.step, theirs.index))
+
+
+class Repeat(Message):
+    """From a gateway, to the nodes with these ranks, which have come within its reach by a new way.
+
+    It has the batches for a boundary whose answers it lacks. A node stages those that it has not had, and sends
+    AnswersAgain for those that its ranks are done with.
+    """
+
+    attempt: int
+    ranks: bytes
+    batches: list[Batch]
+
+
+class AnswersAgain(Answers):
+    """The first copy may have arrived too, so a station never puts these together with others."""
 
 
 class PersistentSet(Struct, frozen=True, array_like=True):
@@ -513,6 +530,7 @@ Upward = (
     | Report
     | Receipts
     | Answers
+    | AnswersAgain
     | Departures
     | Lacking
     | Offers
@@ -532,5 +550,7 @@ Upward = (
     | Moved
     | Move
 )
-Downward = Beat | Stamp | Batch | Stand | Recall | Stored | Keep | Read | Entries | Rewind | Settings | Moved | Denied
+Downward = (
+    Beat | Stamp | Batch | Repeat | Stand | Recall | Stored | Keep | Read | Entries | Rewind | Settings | Moved | Denied
+)
 Verdict = Granted | Page | Denied
