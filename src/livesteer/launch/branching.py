@@ -18,6 +18,7 @@ from contextlib import closing, contextmanager, suppress
 from itertools import chain
 from mmap import PROT_READ, mmap
 from pathlib import Path
+from stat import S_ISDIR
 
 from msgspec.structs import replace
 
@@ -277,13 +278,27 @@ def _copy_checkpoint(
         return given, None
     for it in past.choices(wish, last):
         if not given or _is_in(it.path, given):
-            try:
-                return (copy := _copy(Path(it.path), into / Path(it.path).name)), replace(it, path=str(copy))
-            except (FileNotFoundError, PermissionError, NotADirectoryError, shutil.Error):  # It may have been pruned.
-                shutil.rmtree(into, ignore_errors=True)
+            later = [Path(other.path) for other in past.state.checkpoints.values() if other.step > it.step]
+            with suppress(FileNotFoundError, PermissionError, NotADirectoryError, shutil.Error):  # It has been pruned.
+                copy = _copy(Path(it.path), into / Path(it.path).name)
+                if not _has_lost_files(Path(it.path), later):
+                    return copy, replace(it, path=str(copy))
+            shutil.rmtree(into, ignore_errors=True)
     if given:
         raise UsageError(f"no checkpoint in {given} is from before the branch's first skip, first addition and end")
     return None, None
+
+
+def _has_lost_files(checkpoint: Path, later: list[Path]) -> bool:
+    """Whether a file was removed from that folder once one of the `later` checkpoints was written, as a prune does.
+
+    Only a removal changes a folder and none of its files. One that comes sooner is part of the solver's saving.
+    """
+    stats = [it.lstat() for it in (checkpoint.resolve(strict=True), *checkpoint.rglob("*"))]
+    changed_at = max([it.st_mtime_ns for it in stats if S_ISDIR(it.st_mode)], default=0)
+    if any([it.st_ctime_ns >= changed_at for it in stats if not S_ISDIR(it.st_mode)]):
+        return False
+    return any([it.exists() and it.stat().st_mtime_ns < changed_at for it in later])
 
 
 def _may_be_of(run_id: str, path: Path) -> bool:
