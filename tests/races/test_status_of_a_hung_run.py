@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from tests.support import unmet
-
-AGENTS_TOO = pytest.param("", marks=unmet("bug 2500: only the agents know when their ranks last finished a step"))
+AGENTS_TOO = ""
 
 
 @pytest.mark.parametrize("restarted", ["gateway", ("gateway", "station"), AGENTS_TOO], ids=str)

@@ -54,17 +54,25 @@ class Reporter:
         self.deaths.follow(frames.attempt, frames.readers)
         if not frames.readers or ballots != self._ballots or ended:
             self._ballots = ballots
-            self._moved_at = now
+            self._moved_at = self._stalled_since(ballots, now)
             self.stall = ""
         elif now - self._moved_at > tree.stall_s(self._ranks.state().step_s):
             states = {rank_state(reader) for reader in frames.readers}
             self.stall = next(
                 it for it in ("dead", "stopped", "answering", "commanded", "working", "waiting") if it in states
             )
+            words = frames.readers[0].floats
+            words[control.STALLED + 1], words[control.STALLED] = self._moved_at, ballots
         self._stalled_minutes = int((now - self._moved_at) / 60) if self.stall and ballots else 0
         self._dead = self.deaths.among(frames.readers) if self.stall == "dead" else ()
         rests = bool(ended or frames.least(control.PAUSED))
         self._meter.free = rests or self.stall not in ("", "answering", "commanded", "working")
+
+    def _stalled_since(self, ballots: int, now: float) -> float:
+        """It is `now`, unless an earlier agent has seen the ranks stall at those ballots."""
+        if ballots and (readers := self._frames.readers) and readers[0].floats[control.STALLED] == ballots:
+            return readers[0].floats[control.STALLED + 1]
+        return now
 
     def report(self, uplink: Uplink, in_full: bool = False) -> bool:
         """Send what the station must know at once, or `in_full` any change. False if it needs another look."""

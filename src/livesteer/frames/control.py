@@ -40,6 +40,7 @@ TROUBLED = 21  # not 0 while the rank has a problem
 PAUSED = 22  # 1 more than the step at which the rank stands, or 0
 UNTIMED = 23  # `apply` is given no time
 SHOWN = 24  # two float words: 1 more than the last step that was published, and its model time
+STALLED = 18  # two float words, for the node's next agent: the ballots at which it has stalled, and since when
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum
 _SIZES = [512, FRAME_RING * FRAME_ROW.size, SLOTS * 8, SLOTS * 8, SLOTS * 8, receipts.BYTES]
