@@ -199,6 +199,19 @@ def test_a_page_seals_a_token_with_no_key_but_the_one_that_it_came_with(start_cl
         seals.opened(json.loads(heard[0])["token"], *stranger)
 
 
+def test_a_page_seals_no_challenge_that_is_newer_than_its_socket(start_cluster, page):
+    """The port's holder could keep the socket, leave the port to the next job, and replay the seal there."""
+    cluster, asked = start_cluster(nodes=1, ranks=1, command=COMMAND), []
+    page.goto(cluster.urls[0])
+    page.fill("#token", cluster.token)
+    cluster.close()
+    page.route("**/seal", lambda route: asked.append(route.fulfill(json={"challenge": f"job {len(asked)}"})))
+    with listener(cluster, hang_up) as heard:
+        page.press("#token", "Enter")
+        wait_until(lambda: page.title() and len(asked) > 2)
+    assert not heard
+
+
 def test_a_page_that_has_stood_open_through_a_resume_still_takes_a_token(start_cluster, page):
     cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
     console = Console(page).open(cluster)

@@ -1,7 +1,7 @@
 // The connection to the gateway. It logs in, matches answers to requests, and reconnects until its login is refused.
 
 import { Login } from "./login.js";
-import { WHY_UNSEALED, sealed } from "./seal.js";
+import { WHY_UNSEALED, sealer } from "./seal.js";
 import { decode, encode, encodeMessage } from "./wire.js";
 
 const TIMEOUT_S = 5;
@@ -86,9 +86,10 @@ export class Link extends EventTarget {
     }
     const address = new URL("api/ws", location.href);
     address.protocol = address.protocol.replace("http", "ws");
+    const sealed = sealer();
     const socket = (this.#socket = new WebSocket(address));
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => this.#logIn();
+    socket.onopen = () => this.#logIn(sealed);
     socket.onmessage = (event) => this.#receive(decode(event.data));
     socket.onclose = () => this.#drop();
   }
@@ -216,7 +217,7 @@ export class Link extends EventTarget {
     return (await this.ask("Login", { token: this.#login.secret })).position;
   }
 
-  async #logIn() {
+  async #logIn(sealed) {
     const socket = this.#socket;
     try {
       await this.#ending;
