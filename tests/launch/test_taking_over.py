@@ -75,7 +75,7 @@ def test_the_old_folder_acks_nothing_and_every_tool_there_names_the_new_one(site
     new = succeed(site, way)
     assert f"has gone on in {new}" in refusal(parent) and frozen_job.finds_later_attempt()
     tools = ["backup", site.home / "again"], ["token", "revoke", "ben"], ["adopt"], ["init", "--resume"]
-    for words in (*tools, ["branch", site.home / "other", "--take-over"]):
+    for words in (*tools, ["token", "add", "cy"], ["branch", site.home / "other", "--take-over"]):
         assert f"has gone on in {new}" in tool(site, *words, code=2)
     assert ack(new, 1) == [2]
 

@@ -40,7 +40,10 @@ def token() -> None:
 @_folder
 def add(folder: Path, user: str, steer: bool, out: Path | None) -> None:
     """Make a token and print it. Only its hash is kept, so it can't be shown again. USER appears in the history."""
-    load_cluster(folder)
+    from livesteer.log.home import restored_into
+
+    if later := restored_into(folder, load_cluster(folder)):
+        raise UsageError(f"the run has gone on in {later}. Run this again with --dir {later}")
     if out is None:
         refuse_shared_output("write it in a private one with --out FILE")
         return click.echo(tokens.issue(folder, user, steer))
