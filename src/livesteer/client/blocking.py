@@ -127,6 +127,7 @@ class Worker:
         is_parked = threading.Event()
 
         def hold() -> None:
+            _held = asyncio.all_tasks(self._loop)  # A pending task warns if it is collected.
             is_parked.set()
             threading.Event().wait()
 
