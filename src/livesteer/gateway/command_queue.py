@@ -14,8 +14,8 @@ Large arrays must reach every node before any later command can apply. So only a
 
 Other commands wait here for a moment. One that has waited too long is refused, with those behind it, and nothing is
 logged: the client may send them again. They may then come in any order, so they wait in the order of their numbers,
-and none goes while its predecessor is away. A sender that never gives up would pile them up without end, and their
-repeats would fill the gateway. So the oldest of a long backlog are refused for good.
+and none goes while its predecessor is away. A sender that never gives up would never learn their fate, and its
+repeats would fill the gateway. So one that still finds no room after 20 s is refused for good.
 """
 
 from __future__ import annotations
@@ -54,8 +54,7 @@ _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # Beyond its own limit, the log refuses for
 _ACTION_RECEIPTS_MAX = KEPT[ACTIONS] - 48  # The rest is for what other gateways are logging.
 _UPLOADS_ANY_SIZE = 2  # So many commands with large arrays may be open, however large those are.
 _WAITING_BYTES_MAX = 16 << 20
-# A command is overdue this long after it was first turned away, if so many of its sender's have been since.
-_OVERDUE_S, _OVERDUE_BACKLOG = 20.0, 8
+_OVERDUE_S = 20.0  # after a command was first turned away
 _TURNED_AWAY_MAX = 1 << 14
 _TICK_S = 0.01
 _RETRY_AFTER_S = 0.05
@@ -67,10 +66,11 @@ _BACKLOGGED = (
 
 
 class Request(NamedTuple):
-    """One of the two functions is called, once. `enter` gives the log's answer, or None if it wasn't asked."""
+    """One of the three functions is called, once. `enter` gives the log's answer, or None if it wasn't asked."""
 
     enter: Callable[[], asyncio.Future[int] | None]
     refuse: Callable[[SteeringError], None]
+    refuse_for_good: Callable[[Overloaded], object] | None  # It is None if the sender has a timeout of its own.
     client: str
     seq: int
     size: int
@@ -126,10 +126,6 @@ class CommandQueue:
     def holds_any_of(self, caller: Caller) -> bool:
         return bool(self._lines.line(caller.user, caller))
 
-    def is_overdue(self, client: str, seq: int) -> bool:
-        since = self._turned_away_at.get((client, seq), math.inf)
-        return self._loop.time() > since + _OVERDUE_S and (client, seq + _OVERDUE_BACKLOG) in self._turned_away_at
-
     def log_changed(self) -> None:
         self._serve()
 
@@ -161,9 +157,7 @@ class CommandQueue:
         caller, request = waiting
         job = None
         if not (caller.gone or self._log.sealed or self._log.has_answered(request.client, request.seq)):
-            if (before := (request.client, request.seq - 1)) in self._turned_away_at and not self._log.has_answered(
-                *before
-            ):
+            if self._is_predecessor_away(request):
                 return Turn.WAIT
             job = self._bills.job(caller, request.guess) if request.guess else None
             if not self._is_within_bounds(caller, request, job) or (job and not self._affords(job, request)):
@@ -176,6 +170,10 @@ class CommandQueue:
         self._taken.append((caller, request, job))
         self._turned_away_at.pop((request.client, request.seq), None)
         return Turn.GO
+
+    def _is_predecessor_away(self, request: Request) -> bool:
+        before = request.client, request.seq - 1
+        return before in self._turned_away_at and not self._log.has_answered(*before)
 
     def _enter(self, caller: Caller, request: Request, job: Job | None, revoked: set[Caller]) -> None:
         if caller.gone or caller in revoked:
@@ -287,7 +285,13 @@ class CommandQueue:
             self._refuse(request, error)
 
     def _refuse(self, request: Request, error: Overloaded) -> None:
-        self._turned_away_at.setdefault((request.client, request.seq), self._loop.time())
+        name, now = (request.client, request.seq), self._loop.time()
+        is_overdue = now > self._turned_away_at.setdefault(name, now) + _OVERDUE_S
+        if is_overdue and request.refuse_for_good and not self._is_predecessor_away(request):
+            del self._turned_away_at[name]
+            waited = f"the command has found no room for {_OVERDUE_S:g} s, and will never apply"
+            request.refuse_for_good(Overloaded(f"{waited}: {error}", error.retry_after))
+            return
         if len(self._turned_away_at) > _TURNED_AWAY_MAX:
             self._turned_away_at = dict(list(self._turned_away_at.items())[_TURNED_AWAY_MAX // 2 :])
         request.refuse(error)

@@ -7,6 +7,8 @@ from collections import Counter
 from functools import partial
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from livesteer.gateway import digests
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.bodies import BodyEncoder
@@ -77,8 +79,6 @@ class Commands:
         try:
             if request.void:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
-            if not request.withdraws and self._queue.is_overdue(client, request.seq):
-                raise Overloaded("the command waited too long while more were sent, and was withdrawn; send fewer", 1.0)
             if objection := objection or request.objection:
                 raise BadRequest(objection)
             self._check_basis(request)
@@ -91,7 +91,7 @@ class Commands:
             kinds = command.kinds
         except (BadRequest, Overloaded, Unauthorized) as error:
             command = body = None
-            refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
+            refusal = _refusal_of(error)
         digest, size = digests.of(request)
         size += len(body or b"")
         submission = Submission(
@@ -109,7 +109,7 @@ class Commands:
         def refuse(error: SteeringError) -> None:
             respond(api.Failure.of(request.id, error))
 
-        def enter() -> asyncio.Future[int] | None:
+        def enter(submission: Submission = submission) -> asyncio.Future[int] | None:
             try:
                 self._check_log(request)
             except Unavailable as error:
@@ -117,10 +117,16 @@ class Commands:
                 return None
             return self._log.submit(submission, partial(self._answer, request, respond))
 
+        def refuse_for_good(error: Overloaded) -> None:
+            if caller.is_revoked():
+                return refuse(error)
+            enter(replace(submission, body=None, refusal=_refusal_of(error), kinds=frozenset()))
+
+        queued = partial(Request, enter, refuse, None if request.withdraws else refuse_for_good, client, request.seq)
         if self._log.has_answered(client, request.seq) or (request.void and not self._queue.holds_any_of(caller)):
             enter()  # This gives the ranks nothing to pay for.
         elif not command:
-            self._queue.offer(caller, Request(enter, refuse, client, request.seq, size))
+            self._queue.offer(caller, queued(size))
         else:
             if is_monitor:
                 respond = self._expect_monitor((client, request.seq), command, respond)
@@ -128,7 +134,7 @@ class Commands:
             action = self.bills.guess(command.parts[0]) if own.kind == SCHEDULE else None
             cancels = command.args["index"] if own.kind == CANCEL else 0
             load = blobs.load_of(command.uploads)
-            self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, own, action, cancels))
+            self._queue.offer(caller, queued(size, load, own, action, cancels))
 
     async def additions(self, caller: Caller, request: api.CheckAdditions) -> api.Additions:
         if not caller.can_steer:
@@ -212,3 +218,7 @@ class Commands:
         except SteeringError as error:
             return respond(api.Failure.of(id, Unavailable(str(error))))
         respond(api.Failure(id, conflict.code, conflict.message, final=True, entries=records))
+
+
+def _refusal_of(error: SteeringError) -> Refusal:
+    return Refusal(error.code, str(error), getattr(error, "retry_after", None))
