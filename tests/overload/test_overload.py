@@ -87,7 +87,8 @@ def test_refusals_say_why_and_when_to_retry_and_service_comes_back(cluster: Loca
     refusals = asyncio.run(scenario())
     for refusal in refusals:
         assert 0 < refusal.retry_after < math.inf
-        assert any(it in str(refusal) for it in ("raise the budget", "faster than they are read", "unread replies"))
+        causes = "raise the budget", "faster than they are read", "faster than the nodes", "unread replies"
+        assert any(it in str(refusal) for it in causes)
     with cluster.connect(timeout=PATIENCE_S) as run:
         assert run.status().counters.get("queries_overloaded", 0) >= sum(map(from_admission, refusals))
     asyncio.run(patient_probe(cluster, 100))

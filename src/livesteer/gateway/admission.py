@@ -48,12 +48,12 @@ _TOO_MUCH = "more is being asked than can be served"
 class Admission:
     """Decides when each query may go to the nodes. Until then it waits in `lines`."""
 
-    def __init__(self, run_state: RunState, gateways: int) -> None:
+    def __init__(self, run_state: RunState) -> None:
         self.scheduler = Scheduler(DEPTH_S, EXPENSIVE_DEPTH_S)
         self.lines: Lines[Flight] = Lines(_work_of)
         self.planner = Planner()
         self._run_state = run_state
-        self._gateways = gateways
+        self._gateways = run_state.live_gateways  # They share the rate for expensive work.
         self._clock = asyncio.get_running_loop().time
         self._income = Income()
         self._sizes = Weights()  # It learns the sizes of answers.
@@ -62,7 +62,7 @@ class Admission:
         self._windows = Window(), Window(), self.boundary_window
         self._expensive_bills: dict[Hashable, Bill] = {}  # Each user has one expensive query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
-        self._refusing_since = -math.inf
+        self._refusing_since = self._out_of_memory_at = -math.inf
         self._best_pace = Fading(RECENT_S)  # the highest that expensive debts have lately been paid at
         self._let_in = Fading(_FLOOD_S)
         self._refused = Fading(_FLOOD_S)
@@ -85,11 +85,11 @@ class Admission:
     @property
     def _expensive_pace(self) -> float:
         allowance = self._run_state.allowance
-        return allowance.background_rate if self._run_state.vitals.shared else allowance.budget
+        return allowance.background_rate / self._gateways if self._run_state.vitals.shared else allowance.budget
 
     def earn(self, now: float) -> None:
         if now >= self._earned_at + _EARN_EVERY_S:
-            self._earned_at = now
+            self._earned_at, self._gateways = now, self._run_state.live_gateways
             self._windows[0].gap_s = frame_gap_s(self._run_state.vitals)
             allowance, expensive_pace = self._run_state.allowance, self._expensive_pace
             self._best_pace.add(max(expensive_pace - self._best_pace.read(now), 0.0), now)
@@ -143,9 +143,8 @@ class Admission:
             if run_state.stuck:  # So only as much goes on as they have seen to fit.
                 rate = max(expensive_rate, min(rate, _SWELL * self._fitted.per_s(self._fitted.added_at)))
         self.scheduler.weigh(job, rate, expensive_rate)
-        if (
-            job.expensive_pace
-        ):  # The scheduler hears of a new pace only at its next income, and these rates have it already.
+        # The scheduler hears of a new pace only at its next income, and these rates have it already.
+        if job.expensive_pace:
             job.expensive_pace = self._expensive_pace
         flight.slow |= job.cost_s > _SLOW_S or (not job.timed and any([it.derives for it in flight.items]))
         return job.user, job.tier, flight.slow, not from_frame and flight.bill.guessed_bytes > _SMALL_BYTES
@@ -211,6 +210,8 @@ class Admission:
         """Take memory for its reply, which is all that a query needs if it shares another's answer."""
         if has_room := flight.caller.memory.reserve(size := int(flight.bill.guessed_bytes), True):
             flight.reserved_bytes = size
+        else:
+            self._out_of_memory_at = self._clock()
         return has_room
 
     def queue(self, flight: Flight, user: Hashable, now: float) -> list[Flight]:
@@ -288,11 +289,26 @@ class Admission:
         if job.tier is EXPENSIVE and wait_s > _RETRY_S_MIN:
             return refusal_for_debt(job, wait_s)
         if not self.is_short:
-            return Overloaded(f"{_TOO_MUCH}: replies are being asked for faster than they are read", wait_s)
+            return Overloaded(f"{_TOO_MUCH}: {self._hold_up(flight)}", wait_s)
         self._note_refusal(job, self._clock())
+        if self._run_state.stuck and not self._run_state.is_idle:
+            return Overloaded(f"{_TOO_MUCH}: the step is held up, and until it ends the budget pays for less", wait_s)
         if self._explained[0] is not allowance:
             self._explained = allowance, f"{_TOO_MUCH}: {explain_budget(self._run_state)}"
         return Overloaded(self._explained[1], wait_s)
+
+    def _hold_up(self, flight: Flight) -> str:
+        """What has kept it waiting, where the budget has not."""
+        job = flight.bill.job
+        if job.tier is UNTIMED:
+            return "this view is answered once at a time until its cost is known, and that first call has not ended"
+        if job.tier is EXPENSIVE:
+            return f"this request takes about {1e3 * job.cost_s:.0f} ms, and one user's such requests go one at a time"
+        if self._clock() < self._out_of_memory_at + _SHORT_S:
+            return "replies are being asked for faster than they are read"
+        if flight.held_up:
+            return "a fault has cost this query its first try, and there was no room for another in time"
+        return "queries are coming faster than the nodes and their links can answer them"
 
     def _note_refusal(self, job: Job, now: float) -> None:
         if now > self._refused.added_at + _PRESSING_S:

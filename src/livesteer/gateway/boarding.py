@@ -84,6 +84,13 @@ class Boarding:
                 timer.cancel()
                 self._time_batch(RANKS)
 
+    def take_late(self, now: float) -> list[Flight]:
+        """Take out those whose deadlines have passed. The ranks' next batch may be a whole long step away."""
+        flights = self._flights[RANKS]
+        if late := [it for it in flights if now > it.deadline]:
+            self._flights[RANKS] = [it for it in flights if now <= it.deadline]
+        return late
+
     def close(self) -> None:
         for timer in filter(None, self._timers):
             timer.cancel()

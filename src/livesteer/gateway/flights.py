@@ -29,7 +29,7 @@ from livesteer.gateway.lanes import Lanes
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies, Tally
 from livesteer.model import bits
-from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
+from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.view import VIEW_ERRORS, Again, TooSoon, node_error
 from livesteer.views import batch as batches
 from livesteer.wire import api, codec, tree
@@ -91,7 +91,7 @@ class Flights:
         self._admission = owner.admission
         self._clock = asyncio.get_running_loop().time
         self._leaders: dict[bytes, Flight] = {}
-        self._slow_until = self._stuck_at = 0.0
+        self._slow_until = 0.0
         self._finished_sent_at = 0.0  # The latest batch that has given a whole answer was sent then.
 
     def leader(self, flight: Flight, mark: tree.Mark) -> Flight | None:
@@ -183,8 +183,6 @@ class Flights:
 
     def sweep(self, now: float) -> bool:
         """Returns whether it has looked at all queries."""
-        if self._run_state.stuck:
-            self._stuck_at = now
         until_s = thread_time() + _TURN_S
         for flight in list(self.open):
             if not (tally := flight.tally):
@@ -309,7 +307,7 @@ class Flights:
     def _is_dropped(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether later batches have been answered, or many boundaries have passed, with no word of this one."""
         run_state = self._run_state
-        late_at = max(tally.sent_at, tally.heard_at, self._stuck_at) + _UNANSWERED_S
+        late_at = max(tally.sent_at, tally.heard_at, run_state.stuck_at) + _UNANSWERED_S
         if (flight.slow and tally.serial > 0) or now < late_at:
             return False
         steps = _UNANSWERED_STEPS + 2 * (run_state.allowance.answer_steps - 1)
@@ -398,16 +396,6 @@ class Flights:
         for it in patient:
             self._owner.readmit(it)
 
-    def _why_unanswered(self, flight: Flight, tally: Tally) -> SteeringError:
-        run_state = self._run_state
-        apart_s = (run_state.allowance.answer_steps - 1) * run_state.vitals.step_s
-        is_stepping = run_state.is_current and not (run_state.stuck or run_state.vitals.ended)
-        if is_stepping and tally.serial < 0 and 2 * apart_s > max(flight.deadline - tally.sent_at, _UNANSWERED_S):
-            return Overloaded(
-                f"the budget lets the ranks answer only once in {apart_s:.0f} s; wait longer", apart_s / 2
-            )
-        return Unavailable(run_state.why_no_step())
-
     def _reply_in_part(self, flight: Flight, tally: Tally, to: list[Flight]) -> None:
         run_state = self._run_state
         flight.followers = [it for it in flight.followers if it not in to]
@@ -415,7 +403,7 @@ class Flights:
             if not run_state.heard:
                 raise Unavailable(CUT_OFF)
             if not tally.mark:
-                raise self._why_unanswered(flight, tally)
+                raise run_state.why_unanswered(flight.arrived_at, flight.deadline, tally.serial < 0)
             results = [{"value": None} if type(it) is Again else it for it in self._results_so_far(flight, tally)]
         except VIEW_ERRORS as error:
             for it in to:

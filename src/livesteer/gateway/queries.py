@@ -41,7 +41,7 @@ class Queries:
     """Takes each query from its arrival to its response. `_parked` has those that wait for a step."""
 
     def __init__(self, cluster: Cluster, run_state: RunState, tallies: Tallies, counters: Counter[str]) -> None:
-        self.admission = Admission(run_state, len(cluster.gateways))
+        self.admission = Admission(run_state)
         self.waits = Waits("queries")
         self._nodes = len(cluster.nodes)
         self._run_state = run_state
@@ -281,13 +281,19 @@ class Queries:
         for flight in boarding:
             mark = self._lanes.choose(flight, now)
             unpaid = mark is NEXT_BOUNDARY and lane == AGENTS  # It was let in as work for the agents.
-            if not mark or now > flight.deadline or unpaid or (flight.rounds and mark is not NEXT_BOUNDARY):
+            if lane == RANKS and now > flight.deadline:
+                self._fail_unsent(flight)
+            elif not mark or now > flight.deadline or unpaid or (flight.rounds and mark is not NEXT_BOUNDARY):
                 self.readmit(flight)
             else:
                 key = (mark.serial, flight.name or flight) if flight.slow and mark.serial > 0 else mark.serial
                 batches.setdefault(key, (mark, []))[1].append(flight)
         for mark, flights in batches.values():
             self._flights.launch(flights, mark)
+
+    def _fail_unsent(self, flight: Flight) -> None:
+        """Its deadline has passed before its batch could leave for the ranks."""
+        self.fail(flight, self._run_state.why_unanswered(flight.arrived_at, flight.deadline, by_ranks=True))
 
     def _keep_sweeping(self) -> None:
         if not self._sweeper:
@@ -306,6 +312,8 @@ class Queries:
         self._refuse(self.admission.shed(now, self._lanes.trip_s))
         self._run_state.watch(now)
         self.run_state_changed()
+        for flight in self.boarding.take_late(now):
+            self._fail_unsent(flight)
         if not self._flights.sweep(now):
             if self._sweeper:
                 self._sweeper.cancel()

@@ -14,7 +14,7 @@ from livesteer.model.catalogue import FORMER_MAX, query_key
 from livesteer.model.cluster import Cluster
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import DEFINE, Command
-from livesteer.model.errors import BadRequest, Resumed, Unavailable
+from livesteer.model.errors import BadRequest, Overloaded, Resumed, SteeringError, Unavailable
 from livesteer.model.grid import grid_of
 from livesteer.model.monitors import Monitors
 from livesteer.model.spec import ObjectSpec
@@ -103,6 +103,7 @@ class RunState:
         self.stalled_s = 0.0  # Some node has stalled for at least so long, by its own clock.
         # The run is stuck if no step finishes, and dead if a rank has died, so none will.
         self.stuck = self.dead = False
+        self.stuck_at = -math.inf  # when it last was
         self.stepped_at = self.lasting_at = self._clock()
 
     @property
@@ -134,6 +135,14 @@ class RunState:
     def gap_s(self) -> float:
         """The time from one boundary at which the ranks answer to the next."""
         return self.allowance.answer_steps * self.vitals.step_s
+
+    @property
+    def live_gateways(self) -> int:
+        """Those that some station has a link to. All count until a station has said."""
+        if (count := len(self._cluster.gateways)) == 1:
+            return count
+        heard = [lags_s for it in self._children.current if not it.silent and (lags_s := it.stamper.cell.gateways_s)]
+        return len({at for lags_s in heard for at, lag_s in enumerate(lags_s) if lag_s is not None}) or count
 
     @property
     def is_idle(self) -> bool:
@@ -371,6 +380,8 @@ class RunState:
         if self.vitals.paused and not any(self._stalls):
             self.stepped_at = now
         self.stuck = self.dead or (any(self._stalls) and now - self.stepped_at > tree.stall_s(self.vitals.step_s))
+        if self.stuck:
+            self.stuck_at = now
 
     def holding_up(self) -> list[str]:
         """The likeliest culprits: ranks known to be stopped, then nodes out of touch, then ranks not yet at the ballot.
@@ -396,6 +407,17 @@ class RunState:
         is_unseen = self.attempt < attempt == max(self.newest_attempt, 1) and self._clock() > due_at
         unseen = [f"attempt {attempt} has begun, but no agent has found any of its ranks{_SHARE}"]
         return [*unseen * is_unseen, *problems, *self._overlap_reports.values()][:8]
+
+    def why_unanswered(self, asked_at: float, deadline: float, by_ranks: bool) -> SteeringError:
+        """For a query that was let in, and has had no node's answer."""
+        steps, step_s, gap_s = self.allowance.answer_steps, self.vitals.step_s, self.gap_s
+        is_stepping = self.is_current and not self.vitals.ended and self.stuck_at < asked_at - gap_s
+        # With more time than this, the query has met something worse than rests. With less, a step is too long for it.
+        longest_s = gap_s + (self.allowance.lag_steps + 1) * step_s
+        if by_ranks and is_stepping and steps > 1 and step_s < deadline - asked_at < longest_s:
+            pace = f"every {steps} steps, or once in {gap_s:.2g} s"
+            return Overloaded(f"the budget lets the ranks answer only at {pace}; wait longer", gap_s / 2)
+        return Unavailable(self.why_no_step())
 
     def why_no_step(self) -> str:
         """For a query that has waited in vain."""
