@@ -12,7 +12,6 @@
 #define SKEW_S 2e-3      /* between ranks as they leave a ballot that blocks, from which they then count their times */
 #define CLOCK_DRIFT 2e-5 /* between machines */
 #define DELAYS_IN_REACH 2.0
-#define HASTE 4.0 /* steering's time shortens a period by so many times as much, so that overload is met sooner */
 
 typedef struct {
     double least, most;
@@ -149,7 +148,7 @@ static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
     words->persistent = it->persistent;
     for (int at = 0; at < TIMES; at++) words->times[at] = -times[at];
     if (words->news && tell(it, NAME("_cast_news"), NULL)) return NULL;
-    words->call = -(WORD(CALLS) != it->calls);
+    words->call = -(WORD(CALLS) != it->calls || sums_has_waited_long(it->sensor));
     cast_batches(it, words->batches, now);
     return sums_add_quick(it->sensor, now) ? NULL : Py_NewRef(Py_None);
 }
@@ -171,13 +170,13 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     }
     it->persistent_least = words->persistent;
     if ((it->eventful = words->news < 0) && tell(it, NAME("_count_news"), in_step)) return NULL;
-    it->called |= words->call < 0 || sensor->elapsed_s + HASTE * sensor->most_s >= it->due_s;
-    bool is_second_over = floor(sensor->elapsed_s) > floor(sensor->elapsed_s - times[SINCE]);
-    if (is_second_over && in_step == Py_True && !it->called && sensor->ballots && tell(it, NAME("_tell_work"), NULL)) return NULL;
+    it->called |= words->call < 0 || sums_is_due(sensor, it->due_s);
     if (words->kept > it->proved) {
         it->proved = words->kept;
         if (tell(it, NAME("_prove"), NULL)) return NULL;
     }
+    bool is_second_over = floor(sensor->elapsed_s) > floor(sensor->elapsed_s - times[SINCE]);
+    if (is_second_over && in_step == Py_True && !it->called && sensor->ballots && tell(it, NAME("_glance"), NULL)) return NULL;
     WORD(VOTING) = 0;
     WORD(BALLOTS) += 1; /* the agent's sign of life */
     return PyFloat_FromDouble(words->value > -INFINITY ? words->value : NAN);

@@ -1,6 +1,9 @@
 /* The base of budget/sensor.py's Sensor: the part that runs at every boundary, with cold caches. */
 #include "sums.h"
 
+#include <sched.h>
+#include <time.h>
+
 /* As in budget/cores.py and sensor.py. */
 #define ROW_WORDS 8
 #define CORES 512
@@ -8,15 +11,25 @@ enum { RANKS, AGENT };
 enum { ELSEWHERE, LEFT_AT = 5, LONGEST_CALLS, LAST_BUSY };
 #define USUAL_BALLOTS 16
 #define DELAYS_MAX 32 /* A longer wait may be a pause, which says nothing of the next steps. */
+#define HASTE 4.0     /* Steering's time shortens a period by so many times as much, so that overload is met sooner. */
+#define PERIOD_S 0.5  /* as in budget/rhythm.py */
 enum { COMMANDS = 1, OWN_KINDS = 6 };
 
-static int read_clock(Sums *it, PyObject *name, double *reading) {
-    PyObject *clock = name && it->clocks ? PyObject_GetItem(it->clocks, name) : (malformed(), NULL);
-    PyObject *result = clock ? PyObject_CallNoArgs(clock) : NULL;
+/* Returns 1 if the clock is the real one, which the caller then reads for itself. */
+static int read_replaced(Sums *it, PyObject *name, double *reading) {
+    PyObject *clock = name && it->clocks ? PyDict_GetItemWithError(it->clocks, name) : NULL;
+    if (!clock) return malformed(), -1;
+    if (PyCFunction_CheckExact(clock)) return 1;
+    PyObject *result = PyObject_CallNoArgs(clock);
     *reading = result ? PyFloat_AsDouble(result) : -1;
-    Py_XDECREF(clock);
     Py_XDECREF(result);
     return *reading == -1 && PyErr_Occurred() ? -1 : 0;
+}
+
+static int read_clock(Sums *it, PyObject *name, clockid_t real, double *reading) {
+    int status = read_replaced(it, name, reading);
+    if (status > 0) *reading = read_s(real);
+    return status < 0 ? -1 : 0;
 }
 
 static double *doubles_of(PyObject *view, size_t count) {
@@ -34,7 +47,7 @@ INLINE Totals totals(const Sums *it, double *table) {
 
 INLINE double excess(double a, double b) { return a > b ? a - b : 0; }
 
-int sums_now(Sums *it, double *now) { return read_clock(it, NAME("now_s"), now); }
+int sums_now(Sums *it, double *now) { return read_clock(it, NAME("now_s"), CLOCK_MONOTONIC, now); }
 
 /* No time is counted twice. A boundary's quick call that seems to take over a millisecond has lost its core. */
 int sums_add_quick(Sums *it, double began) {
@@ -48,8 +61,8 @@ int sums_add_quick(Sums *it, double began) {
 
 /* Other ranks may have worked while this one was blocked. A total goes back if the board is a new one. */
 int sums_cast(Sums *it, double now, double times[TIMES]) {
-    double core, *table;
-    if (read_clock(it, NAME("core"), &core) || !(table = table_at(it))) return -1;
+    double core = sched_getcpu(), *table;
+    if (read_replaced(it, NAME("core"), &core) < 0 || !(table = table_at(it))) return -1;
     double own_s = it->quick_s + it->cpu_s + it->blocked_s, slower_s = (it->slowness - 1) * (own_s - it->blocked_s);
     own_row(it, table)[RANKS] += it->quick_s;
     it->upkeep_s += it->quick_s;
@@ -104,26 +117,43 @@ int sums_count(Sums *it, const double times[TIMES]) {
     double slack_s = fmin(times[BUSY] - table[LAST_BUSY], DELAYS_MAX * delay_s) - 2 * delay_s;
     it->usual_slack_s += (slack_s - it->usual_slack_s) / USUAL_BALLOTS;
     it->most_s += times[TAKEN];
+    it->ahead_s = excess(it->ahead_s + delay_s, it->calm_share * times[SINCE]);
+    it->own_ahead_s = excess(it->own_ahead_s + delay_s, it->calm_share * times[SINCE]);
     double used_s = excess(own_row(it, table)[AGENT], it->seen.agent_s), idle_s = excess(times[BUSY], it->busy_s);
     it->seen.agent_s += used_s < idle_s ? used_s : idle_s;
     return 0;
 }
 
-static PyObject *spend(Sums *it, long kind, double cpu_s, double held_s) {
+/* A calm period ends early once steering has run ahead of its share, or if steps have become much shorter. */
+bool sums_is_due(const Sums *it, double due_s) {
+    if (it->calm_share && (it->ahead_s > it->calm_share * PERIOD_S || it->ballots >= 2 * USUAL_BALLOTS)) return true;
+    return it->elapsed_s + HASTE * it->most_s >= due_s;
+}
+
+/* The same for waits that only this rank knows of. */
+bool sums_has_waited_long(const Sums *it) { return it->calm_share && it->own_ahead_s > it->calm_share * PERIOD_S; }
+
+static int spend(Sums *it, long kind, double cpu_s, double held_s, double *spent_s) {
     double *table = table_at(it), *spent = doubles_of(it->spent, OWN_KINDS), blocked_s = excess(held_s, cpu_s);
-    if (!table || !spent || kind < 0 || kind >= OWN_KINDS) return malformed(), NULL;
+    if (!table || !spent || kind < 0 || kind >= OWN_KINDS) return malformed(), -1;
     spent[kind] += cpu_s + blocked_s;
     it->cpu_s += cpu_s, it->blocked_s += blocked_s;
     own_row(it, table)[RANKS] += cpu_s;
-    return PyFloat_FromDouble(cpu_s + blocked_s);
+    *spent_s = cpu_s + blocked_s;
+    return 0;
 }
 
 /* A thread that is stopped looks like one that blocks. But a call can block only in a collective, or in the solver's own
  * code. So `began_s` is by a clock that stands still for any other time in which the thread doesn't run.
  * With a device, or with other Python threads, any call can block, and all of that time counts. */
-static int restart(Sums *it) {
-    double held_s, cpu_s;
-    if (read_clock(it, NAME("held_s"), &held_s) || read_clock(it, NAME("cpu_s"), &cpu_s)) return -1;
+int sums_begin(Sums *it) {
+    Clocks read;
+    int status = read_replaced(it, NAME("held_s"), &read.held_s);
+    if (status > 0)
+        read = read_clocks();
+    else if (status || read_clock(it, NAME("cpu_s"), CLOCK_THREAD_CPUTIME_ID, &read.cpu_s))
+        return -1;
+    double held_s = read.held_s, cpu_s = read.cpu_s;
     PyObject *given = it->solver ? attribute(it->solver, NAME("solver_s")) : (malformed(), NULL);
     double solver_s = given ? PyFloat_AsDouble(given) : -1;
     Py_XDECREF(given);
@@ -136,26 +166,32 @@ static int restart(Sums *it) {
     return 0;
 }
 
-static PyObject *begin(Sums *it, PyObject *unused) { return restart(it) ? NULL : Py_NewRef(Py_None); }
-
-static PyObject *end(Sums *it, PyObject *given) {
+int sums_end(Sums *it, long kind, double *spent_s) {
     double began_s = it->began_s, began_cpu_s = it->began_cpu_s, waited_s = it->waited_s, spun_s = it->spun_s;
-    long kind = PyLong_AsLong(given);
-    if (kind < 0) return malformed(), NULL;
-    if (restart(it)) return NULL;
-    if (sums_now(it, &it->aside_until)) return NULL;
+    if (sums_begin(it) || sums_now(it, &it->aside_until)) return -1;
+    it->own_ahead_s += waited_s;
     double held_s = it->began_s - began_s;
     if (kind == COMMANDS)
         it->commanded_s += held_s;
     else
         it->drift_s += waited_s;
-    return spend(it, kind, excess(it->began_cpu_s - began_cpu_s, spun_s), held_s - waited_s);
+    return spend(it, kind, excess(it->began_cpu_s - began_cpu_s, spun_s), held_s - waited_s, spent_s);
+}
+
+static PyObject *begin(Sums *it, PyObject *unused) { return sums_begin(it) ? NULL : Py_NewRef(Py_None); }
+
+static PyObject *end(Sums *it, PyObject *given) {
+    double spent_s;
+    long kind = PyLong_AsLong(given);
+    if (kind < 0) return malformed(), NULL;
+    return sums_end(it, kind, &spent_s) ? NULL : PyFloat_FromDouble(spent_s);
 }
 
 static PyObject *add(Sums *it, PyObject *args) {
     long kind;
-    double cpu_s, held_s = 0;
-    return PyArg_ParseTuple(args, "ld|d", &kind, &cpu_s, &held_s) ? spend(it, kind, cpu_s, held_s) : NULL;
+    double cpu_s, held_s = 0, spent_s;
+    if (!PyArg_ParseTuple(args, "ld|d", &kind, &cpu_s, &held_s) || spend(it, kind, cpu_s, held_s, &spent_s)) return NULL;
+    return PyFloat_FromDouble(spent_s);
 }
 
 static PyObject *add_quick(Sums *it, PyObject *given) {
@@ -214,7 +250,8 @@ static PyMemberDef members[] = {
     OWN(first), OWN(felt), OWN(began_s), OWN(began_cpu_s), OWN(waited_s), OWN(spun_s), OWN(aside_until),
     OWN(period_s), OWN(upkeep_s), OWN(mates_s), OWN(agent_s), OWN(elsewhere_s), OWN(slack_s), OWN(commanded_s),
     OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
-    OPEN(busy_from), OPEN(lead_s), OPEN(slowness), OPEN(quick_s),
+    OPEN(busy_from), OPEN(lead_s), OPEN(slowness), OPEN(quick_s), OPEN(asked_s), OPEN(voting_s),
+    {"steps", T_LONG, offsetof(Sums, steps)}, OWN(calm_share), OWN(ahead_s), OWN(own_ahead_s),
     SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
 };
 /* clang-format on */

@@ -8,13 +8,21 @@ typedef struct {
 } Totals;
 
 typedef struct {
+    double held_s, cpu_s;
+} Clocks;
+
+/* These are in clocks.c. */
+double read_s(clockid_t clock);
+Clocks read_clocks(void);
+
+typedef struct {
     PyObject ob_base;
     PyObject *clocks;        /* the names of budget/clock.py, which a simulator may replace */
     PyObject *solver;        /* what has `solver_s` */
     PyObject *table, *spent; /* memoryviews of doubles: budget/cores.py's, and this period's time by kind */
     double first, felt, slowness;
     double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
-    double read_held_s, read_cpu_s, read_solver_s, asleep_s, lost_s; /* for `restart` */
+    double read_held_s, read_cpu_s, read_solver_s, asleep_s, lost_s; /* for `sums_begin` */
     char shares_python;
     double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
     double cast_at, left_at, busy_from, busy_s, lead_s;         /* of that ballot */
@@ -23,7 +31,11 @@ typedef struct {
     Totals seen;
     double period_s, upkeep_s, mates_s, agent_s, elsewhere_s, slack_s, commanded_s, drift_s; /* in this period */
     double elapsed_s, delay_s, most_s;                                                       /* alike on all ranks */
-    long ballots;
+    double asked_s, voting_s;
+    long ballots, steps;
+    /* In a calm period: the share of its time that steering may take, and how far it has run ahead of that, as all
+     * ranks know it and with this rank's own waits in collectives. */
+    double calm_share, ahead_s, own_ahead_s;
 } Sums;
 
 /* What a ballot finds the greatest of. Less BUSY, the last two are the most that was taken beyond a remaining wait. */
@@ -36,5 +48,9 @@ int sums_add_quick(Sums *sums, double began);
 int sums_cast(Sums *sums, double now, double times[TIMES]);
 int sums_leave(Sums *sums);
 int sums_count(Sums *sums, const double times[TIMES]);
+int sums_begin(Sums *sums);
+int sums_end(Sums *sums, long kind, double *spent_s);
+bool sums_is_due(const Sums *sums, double due_s);
+bool sums_has_waited_long(const Sums *sums);
 
 #define METHOD(name, flags) {#name, (PyCFunction)(void (*)(void))name, flags}

@@ -5,6 +5,8 @@ from __future__ import annotations
 from msgspec import Struct
 
 KINDS = ("upkeep", "commands", "frames", "answers", "agents", "orders")
+_CALM = 0.7  # of the budget
+CALM_STEPS = 16  # A period may have so many while steering takes less than that. The status is a mean over as many.
 
 
 class Allowance(Struct, frozen=True, array_like=True, gc=False):
@@ -46,3 +48,8 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     def share(self) -> float:
         """All that steering has lately added to step time."""
         return sum(self.shares)
+
+    @property
+    def is_roomy(self) -> bool:
+        """Whether steering is so far within the budget that the next period may have CALM_STEPS."""
+        return self.share < _CALM * self.budget

@@ -51,6 +51,11 @@ def shares_of(spent: Spent, elapsed_s: float) -> Spent:
     return Spent._make([it / own_s for it in spent]) if own_s > 0 else Spent()
 
 
+def _kept(over_s: float, elapsed_s: float, before_s: float) -> float:
+    """The part of a sum over `before_s` that is kept. A calm period must not outweigh the short ones that follow it."""
+    return over_s / max(over_s + elapsed_s, before_s)
+
+
 def _faded(before: Spent, kept: float, more: Spent) -> Spent:
     return Spent._make([kept * a + b for a, b in zip(before, more, strict=True)])
 
@@ -91,9 +96,9 @@ class Controller:
         """
         before, elapsed_s, signals = self.allowance, reading.elapsed_s, reading.signals
         stretch = recent_s(step_s) / RECENT_S
-        kept = RECENT_S / (RECENT_S + elapsed_s / stretch)
+        kept = _kept(stretch * RECENT_S, elapsed_s, self._recent_s if reading.follows_calm else 0.0)
         shown_s = max(stretch * RECENT_S, _SHOWN_GAPS * gap_s)
-        shown_kept = shown_s / (shown_s + elapsed_s)
+        shown_kept = _kept(shown_s, elapsed_s, self._shown_s if reading.follows_calm else 0.0)
         self._shown_spent = _faded(self._shown_spent, shown_kept, reading.spent)
         self._shown_s = shown_kept * self._shown_s + elapsed_s
         lasting = self._without_hiccups(reading, budget, stretch)

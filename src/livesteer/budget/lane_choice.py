@@ -40,6 +40,10 @@ class LaneChoice:
         self._owed_s = 0.0  # by queries, after the period before
         self._acted_s = RECENT_S  # Since scheduled actions, which can't wait, last took more than the frames.
 
+    @property
+    def is_in_doubt(self) -> bool:
+        return self._doubts > 0
+
     def settle(self, reading: Reading, controller: Controller, frames_apart_s: float) -> None:
         """End a period, after the controller has."""
         signals, elapsed_s = reading.signals, reading.elapsed_s

@@ -74,6 +74,7 @@ class QueryPace:
         self.stretch = stretch = min(max(step_s / _LONG_STEP_S, 1.0), _STRETCH_MAX) if is_spell else 1.0
         overdraft_s = aim * max(_REPAYING_S, own_s)
         account.settle(spent_s - aim * own_s, stretch * credit_s * (_STEADY_CREDIT if is_spell else 1.0), overdraft_s)
+        account.owed_s = max(account.owed_s, min(reading.ahead_s, spent_s))
         if not account.owed_s and reading.spent.quick <= aim * own_s and self._recent_s > _SEEN_S:
             self._fitted = self._admitted
         elif not short and self._marginal + self._fixed < _STEADY * aim:
@@ -100,7 +101,8 @@ class QueryPace:
 
     def _follow_costs(self, reading: Reading, spent_s: float, own_s: float, over_s: float) -> None:
         """The means begin with a load's first period."""
-        self._recent_s = self._recent_s * over_s / (over_s + 2 * own_s) * (self._admitted > 0) + own_s
+        before_s = self._recent_s * over_s / (over_s + 2 * own_s) if self._admitted > 0 else 0.0
+        self._recent_s = (min(before_s, over_s / 2) if reading.follows_calm else before_s) + own_s
         self._admitted += (reading.admitted_s - self._admitted * own_s) / self._recent_s
         self._marginal += (spent_s * reading.marginal - self._marginal * own_s) / self._recent_s
         self._fixed += (spent_s * (1 - reading.marginal) - self._fixed * own_s) / self._recent_s

@@ -81,6 +81,8 @@ class Reading(NamedTuple):
     drift_lost: float = 0.0  # With no `agree`: the share of its time that the run has lately lost to ballots.
     voting_s: float = 0.0  # the part of upkeep that ballots took, and that a rest would not
     intake_s: float = 0.0  # the part of the commands' time that does not grow with their number
+    ahead_s: float = 0.0  # If a rise has ended a calm period, it took so much beyond the target. The mean hides that.
+    follows_calm: bool = False  # True if the period before was a calm one.
 
     @property
     def voting(self) -> float:

@@ -62,6 +62,12 @@ class Rhythm:
         self._uncopied_s = 0.0
         self._copies += 1
 
+    @property
+    def is_easy(self) -> bool:
+        """Whether the budget spaces nothing out, and no change of lane is in view."""
+        is_spaced = self.skipped_steps or self.answer_steps > 1 or self.batches.gap_s or self.batches.backlog_gap_s
+        return not (is_spaced or self._lane.is_in_doubt)
+
     def settle(self, reading: Reading, controller: Controller) -> None:
         """End a period, after the controller has."""
         allowance = controller.allowance

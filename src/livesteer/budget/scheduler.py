@@ -25,7 +25,7 @@ from enum import Enum, auto
 
 from msgspec import Struct
 
-from livesteer.budget.allowance import Allowance
+from livesteer.budget.allowance import CALM_STEPS, Allowance
 from livesteer.budget.ledger import Ledger
 from livesteer.budget.weights import Weights
 
@@ -295,7 +295,10 @@ class Income:
             periods = allowance.period - self._heard.period
             if periods > 0 and self._heard.period:
                 self._period_s = (allowance.clock_s - self._heard.clock_s) / periods
-                self._period_s = max(self._period_s, 3 * gap_s * (allowance.answer_steps > 1))  # It may grow so long.
+                if allowance.answer_steps > 1:  # The next may grow so long.
+                    self._period_s = max(self._period_s, 3 * gap_s)
+                elif allowance.is_roomy:
+                    self._period_s = max(self._period_s, CALM_STEPS * gap_s)
                 self._earned_until_s = min(self._earned_until_s, allowance.clock_s + self._period_s)
             else:  # An attempt begins, and its clock with it.
                 self._earned_until_s = allowance.clock_s

@@ -88,8 +88,8 @@ class Sensor(Sums):
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
         *("_drift_lost", "_effects_s", "_fetched_s", "_paces_s", "_longest_s", "_was_commanded"),
         *("_met", "_met_after", "_slowness"),
-        *("_cast_steps", "asked_s", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
-        *("receipted_s", "voting_s"),
+        *("_cast_steps", "copy_s", "fetch_s", "frame_s", "_step_s", "_step_slack_s"),
+        *("_glanced", "receipted_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
@@ -149,6 +149,7 @@ class Sensor(Sums):
         self.voting_s = 0.0  # of its upkeep in this period has gone on ballots
         self.steps = 0
         self._cast_steps = 0  # `steps` when this rank last voted on a period, which may be a ballot's span before 0
+        self._glanced = 0, 0.0  # this period's steps, and this rank's work in them, at the last `take_work_s`
         self._step_s = self._step_slack_s = 0.0  # this rank's means, in the last period
 
     @property
@@ -159,6 +160,12 @@ class Sensor(Sums):
     def work_s(self, waits_in_ballots: bool) -> float:
         """A step of the last period, less the waits for other ranks that the library can see."""
         return max(self._step_s - self._step_slack_s * waits_in_ballots, 0.0)
+
+    def take_work_s(self) -> float:
+        """The same for the steps since the last call, or since this period began."""
+        steps, worked_s = self._glanced
+        self._glanced = self.steps, self.elapsed_s - self._slack_s * self.steps / self._ballots
+        return max(self._glanced[1] - worked_s, 0.0) / (self.steps - steps or 1)
 
     def wait_for_ballot(self, wait: Callable[[], object]) -> None:
         """Outside any timed call, but perhaps within a quick one."""
@@ -221,6 +228,11 @@ class Sensor(Sums):
         self.fetch_s += (min(fetch_s, 3 * self.fetch_s + QUICK_S_MAX) - self.fetch_s) / 2
         if min(before_s, fetch_s) > EXPENSIVE_FETCH_S:
             self.fetch_s = max(self.fetch_s, min(before_s, fetch_s))
+
+    def watch_over(self, calm_share: float) -> None:
+        """Unless this share of the time is 0, the period that begins ends early if steering runs ahead of it."""
+        self._calm_share = calm_share
+        self._ahead_s = self._own_ahead_s = 0.0
 
     def forget_drift(self) -> None:
         """The waits for ballots that blocked say nothing about those that have a span."""
@@ -324,13 +336,16 @@ class Sensor(Sums):
         spent = Spent._make(spent_s)._replace(meetings=met_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
         reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
-        reading = reading._replace(voting_s=voting_s, intake_s=intake_s)
+        reading = reading._replace(
+            voting_s=voting_s, intake_s=intake_s, ahead_s=self._ahead_s if self._calm_share else 0.0
+        )
         if kinds_s[ANSWERS] and not kinds_s[FRAMES]:  # Agents' work on the ranks' answers is taken to divide alike.
             reading = reading._replace(marginal=marginal_s / (marginal_s + fixed_s))
         if not in_step:
             reading = reading._replace(in_step=False, drift_lost=self._drift_lost)
         self._cast_steps -= self.steps
         self.steps = self._ballots = 0
+        self._glanced = 0, 0.0
         self.elapsed_s = self._delay_s = self.most_s = 0.0
         return reading
 

@@ -198,13 +198,13 @@ class CommandBills:
         ran = [it for it in self._ran if before.commands_step < it.step <= heard.commands_step]
         self._ran = deque([it for it in self._ran if it.step > heard.commands_step], self._ran.maxlen)
         if receipted_s := sum([it.receipt_s for it in ran]):
-            self._divide(heard.commands_s - before.commands_s, receipted_s, ran, now)
+            self._divide(heard.commands_s - before.commands_s, receipted_s, ran, heard.clock_s - before.clock_s, now)
 
-    def _divide(self, measured_s: float, receipted_s: float, ran: list[_Ran], now: float) -> None:
+    def _divide(self, measured_s: float, receipted_s: float, ran: list[_Ran], period_s: float, now: float) -> None:
         for _, receipt_s, job in ran:
             cost_s = receipt_s * measured_s / receipted_s
             if not job:
-                self._elsewhere.add(cost_s, now)
+                self._elsewhere.add(cost_s * _RECENT_S / max(period_s, _RECENT_S), now)  # A calm period is longer.
                 continue
             if job.cost_s > _MISLED * cost_s:
                 self.scheduler.weights.lower(job.kind, job.guess_s, cost_s)

@@ -10,7 +10,9 @@ from operator import sub
 from msgspec.structs import replace
 
 from livesteer.budget import clock
-from livesteer.budget.controller import Controller
+from livesteer.budget.allowance import CALM_STEPS
+from livesteer.budget.calm import Calm
+from livesteer.budget.controller import TARGET, Controller
 from livesteer.budget.lane_choice import UNWATCHED_SHARE
 from livesteer.budget.laps import Laps
 from livesteer.budget.reading import Reading, Signals, Spent
@@ -38,6 +40,9 @@ class Accounts:
         self._publisher = publisher
         self.controller = Controller(budget)
         self.rhythm = Rhythm()
+        self._calm = Calm()
+        self.is_calm = False  # True if this period is longer than usual, since the last has had nothing to decide.
+        self._was_calm = False
         self.laps = Laps()
         self.has_budget: Callable[[], bool] = lambda: True  # While it is false, nothing that is spent is owed.
         self.pace = Pace(budget)
@@ -107,7 +112,8 @@ class Accounts:
         controller, rhythm = self.controller, self.rhythm
         self._past_s = self.now_s
         reading = self.sensor.count_period(votes[4:], in_step, rhythm.skipped_steps > 0)
-        reading = reading._replace(admitted_s=-votes[1], actions_s=min(-votes[3], reading.spent.commands))
+        actions_s = min(-votes[3], reading.spent.commands)
+        reading = reading._replace(admitted_s=-votes[1], actions_s=actions_s, follows_calm=self._was_calm)
         if not self.has_budget():
             reading = reading._replace(spent=Spent(), drift_lost=0.0, admitted_s=0.0, actions_s=0.0, intake_s=0.0)
         if starting := controller.allowance.period < STARTING_PERIODS:
@@ -146,6 +152,11 @@ class Accounts:
         step_s = reading.elapsed_s / reading.steps if reading.steps else 0.0
         step_s = step_s if step_s > 2 * rhythm.step_s else rhythm.step_s
         period_s = max(period_s, _BALLOTS_MIN * step_s * ballot_steps * (rhythm.cadence > 1))
+        may_be_calm = CALM_STEPS * step_s > period_s and not starting
+        calm_s = self._calm.next_steps(reading, controller, rhythm) * step_s if may_be_calm else 0.0
+        self._was_calm, self.is_calm = self.is_calm, calm_s > period_s
+        self.sensor.watch_over(TARGET * budget if self.is_calm else 0.0)
+        period_s = max(period_s, calm_s)
         self.due_s = 0.0 if starting else period_s - 1.5 * step_s * ballot_steps
 
     def _plan_period(self, reading: Reading) -> float:

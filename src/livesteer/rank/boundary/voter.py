@@ -394,11 +394,18 @@ class Voter(Votes):
             if self._writer:
                 self._writer.floats[WORK_S] = self._sensor.work_s(in_step or not self._accounts.rhythm.span_steps)
 
-    def _tell_work(self) -> None:
-        """In a long period, so that a node which has become slow is named no later than in short ones."""
-        sensor = self._sensor
-        if self._writer and sensor.steps:
-            self._writer.floats[WORK_S] = max(sensor.elapsed_s / sensor.steps - sensor.slack_s, 0.0)
+    def _glance(self) -> None:
+        """Once a second in a long period, do what can't wait for its end.
+
+        A node that has become slow must be named, the job may near its memory limit, and clients may ask for its step.
+        """
+        if (writer := self._writer) and self._sensor.steps:
+            writer.floats[WORK_S] = self._sensor.take_work_s()
+            if (node := self._node) and self._accounts.is_calm:
+                node.give_way()
+                if node.speaks:
+                    step, time = int(writer.floats[SHOWN]) - 1, writer.floats[SHOWN + 1]
+                    node.board.write_state(step, time, *node.board.read_state()[2:])
 
     def _may_relay(self) -> bool:
         """A relay takes two collectives, so while commands are over their rate each waits for more entries."""
