@@ -90,10 +90,13 @@ def test_tables_and_arrays_of_objects_are_saved(save, load):
     assert loaded.table.equals(table) and loaded.first.tolist() == ["a", 1]
 
 
-@unmet("bug 2280: NumPy swaps the array as it loads it, and the view is not told")
 def test_a_view_of_a_swapped_array_that_an_earlier_release_saved_is_read_rightly(save, load, monkeypatch):
     monkeypatch.setattr(checkpoints, "_by_value", lambda _: NotImplemented)  # as in release 0.3.0
     assert load(save(row=cells().astype(SWAPPED)[1])).row.tolist() == [4, 5, 6, 7]
+    loaded = load(save(bed=(bed := cells().astype(SWAPPED, order="F")), again=bed, row=bed[1], other=bed.view(float)))
+    assert loaded.other.tobytes() == bed.view(float).tobytes() and loaded.again is loaded.bed
+    loaded.bed += 1
+    assert loaded.row.tolist() == [5, 6, 7, 8]
 
 
 @pytest.mark.parametrize("dtype", [float, SWAPPED])

@@ -81,13 +81,26 @@ class _Pickler(pickle.Pickler):
         return block
 
 
-class _Unpickler(pickle.Unpickler):
+class _Unpickler(pickle._Unpickler):
+    """It is the one written in Python, since only that lets a subclass see the state that an array is given."""
+
     def __init__(self, file: BinaryIO, kind: type) -> None:
         super().__init__(file)
         self._kind = kind
 
     def persistent_load(self, pid: Any) -> type:
         return self._kind
+
+    def load_build(self: Any) -> None:
+        """Release 0.3.0 saved swapped arrays without `_by_value`, so they are turned back before any view is made."""
+        made, state = self.stack[-2:]
+        super().load_build()  # type: ignore[misc]
+        stored = state[2] if isinstance(made, np.ndarray) and type(state) is tuple and len(state) > 2 else None
+        if isinstance(stored, np.dtype) and stored != made.dtype:
+            place = next(it for it in reversed(self.memo) if self.memo[it] is made)
+            self.stack[-1] = self.memo[place] = made.astype(stored)
+
+    dispatch = pickle._Unpickler.dispatch | {pickle.BUILD[0]: load_build}
 
 
 def _by_value(it: np.ndarray) -> Any:
