@@ -78,8 +78,6 @@ Each was seen once or found by reading, and has no script.
 - If the solver wholly discards a change that it was handed, that step still shows it, as in 0.3.0.
 - An agent whose disk takes over 2 s at its start may give up the rows that wait there.
 - `adopt` discards the witness's evidence with no word, and a restore that reaches no old folder ignores the witness.
-- `token add` succeeds in the folder of a run that has been taken over.
-- The challenge with which a plain page seals a token is not authenticated. A port's former holder that has kept a connection alive might relay the next job's challenge, and replay the seal.
 - A gather over HTTP may get 429 where it used to join a pinned step.
 - A BMI branch declares its variables anew from the checkpoint. A scalar became an array, and an input that could not be read for a while ended a branch.
 - Forty means of a region in VTKHDF files differed from `mean(region)`, probably because a gather gives whole patches.
@@ -92,7 +90,4 @@ etcd 3.6, real NFS, Slurm on several machines, Firefox and Safari. The simulator
 
 ## Shown once, with no bug page or test yet
 
-- A solver whose `__del__` calls `close()` as Python 3.11 exits hangs in `Thread.start()`. With an `on_access` that refers to the solver, this shows again since [such a rank is collected](bugs/bug-1632-a-dropped-rank-is-never-collected.md). Calling `close()` in the program works.
-- An unclosed `livesteer.open` warns at exit that a task was destroyed while pending.
-- Each steered attempt that is dropped unclosed keeps four descriptors.
 - A gateway that was stopped again and again logged one `RuntimeError` in `LogServer.serve`. The resume succeeded.

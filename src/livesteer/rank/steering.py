@@ -6,6 +6,7 @@ import logging
 import math
 import os
 import signal
+import sys
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -414,6 +415,10 @@ class Steering:
         If no `apply` was given `last`, it applies the commands that have been acked and returns their effects. It keeps
         no step for clients, and no later attempt can pass those commands without a checkpoint from after this call.
         """
+        if sys.is_finalizing():  # No thread starts by now, and the modules that closing needs may be gone.
+            if not self._closed:
+                logger.warning("Python is exiting, so close() has come too late to end the run; call it in the program")
+            return NOTHING
         self._end()
         _native.release_sigterm()
         # Other effects stay in the checkpoint, since an attempt that passes this step gets them from its next `apply`.
