@@ -3,7 +3,6 @@
 
 #define SLOTS_MAX (1 << 16) /* along a side of a picture, since a Block has 16 bits for each */
 #define BREATH_S 1e-3
-#define WHOLES_MAX 8
 #define WHOLE_BYTES_MAX (64 << 10)
 
 static bool is_sound(const Question *question, size_t names) {
@@ -61,19 +60,19 @@ int breathe(Breath *breath) {
     return result ? 0 : -1;
 }
 
-/* A reduction or layout whose region holds every cell that is here. All that differ only in such regions share it. */
+/* A reduction or layout whose region holds every cell that is here. All that differ only in such regions share it.
+ * After this come the question, without its region, and the answer. */
 typedef struct {
-    int view;
     uint64_t area;
-    Span question, answer; /* the first without its region */
+    size_t question_size;
 } Whole;
 
 /* An object that the batch asks about. Its `mesh.pieces` is None if it isn't here. */
 typedef struct Object {
     Mesh mesh;
     struct Object *next;
-    size_t key_size, whole_count;
-    Whole wholes[WHOLES_MAX];
+    size_t key_size;
+    Wholes reductions;
     char key[];
 } Object;
 
@@ -97,12 +96,12 @@ INLINE bool misses(const Mesh *mesh, int view, const Span *body) {
     Box reach = LOAD(Box, body->data);
     int halved = view > WINDOW ? 0 : LOAD(int32_t, body->data + offsetof(QuestionBody, flags)) >> HALVED_AT & 7;
     Box bounds = halved ? in_halves(mesh->table->bounds, halved) : mesh->table->bounds;
-    return !meets(&reach, &bounds);
+    return !meets(&reach, &bounds) || (view == LINE && line_misses(mesh->table, body));
 }
 
 static bool holds_all(const Table *table, const Question *question) {
-    const Box *bounds = &table->bounds, within = clipped(bounds, &question->body.reach);
-    if (question->body.edges || question->body.flags >> HALVED_AT || memcmp(&within, bounds, sizeof within))
+    const Box *bounds = &table->bounds;
+    if (question->body.edges || question->body.flags >> HALVED_AT || !contains(&question->body.reach, bounds))
         return false;
     Selection selection;
     selection.grid = table->grid, selection.question = question;
@@ -118,20 +117,27 @@ static bool holds_all(const Table *table, const Question *question) {
 
 static Kernel *const KERNELS[] = {[PROBE] = answer_probe, answer_line, answer_window, answer_reduction, answer_layout};
 
-/* Among thousands of ranks, most regions that touch one hold all of it. */
+/* Among thousands of ranks, most regions that touch one hold all of it. A layout lasts until the next regrid. */
 static int answer_whole(Object *object, int view, Question *question, const Span *body, Output *out, uint64_t *area) {
+    Wholes *wholes = view == LAYOUT ? &object->mesh.table->findings->layouts : &object->reductions;
     size_t region = offsetof(QuestionBody, flags), start = out->size;
     Span rest = {body->data + region, body->size - region};
-    for (const Whole *it = object->wholes; it < object->wholes + object->whole_count; it++)
-        if (it->view == view && it->question.size == rest.size && !memcmp(it->question.data, rest.data, rest.size))
-            return *area = it->area, output_add(out, it->answer.data, it->answer.size);
+    size_t head = sizeof(Whole) + rest.size;
+    for (PyObject **it = wholes->answers; it < wholes->answers + WHOLES_MAX && *it; it++) {
+        const char *kept = PyBytes_AS_STRING(*it);
+        Whole whole = LOAD(Whole, kept);
+        if (whole.question_size == rest.size && !memcmp(kept + sizeof whole, rest.data, rest.size))
+            return *area = whole.area, output_add(out, kept + head, PyBytes_GET_SIZE(*it) - head);
+    }
     if (KERNELS[view](&object->mesh, question, out, area)) return -1;
     size_t size = out->size - start;
-    if (object->whole_count == WHOLES_MAX || rest.size + size > WHOLE_BYTES_MAX) return 0;
-    char *copy = scratch_take(&object->mesh.scratch, rest.size + size, 1);
+    if (head + size > WHOLE_BYTES_MAX) return 0;
+    PyObject *copy = PyBytes_FromStringAndSize(NULL, head + size);
     if (!copy) return -1;
-    memcpy(mempcpy(copy, rest.data, rest.size), out->data + start, size);
-    object->wholes[object->whole_count++] = (Whole){view, *area, {copy, rest.size}, {copy + rest.size, size}};
+    char *to = mempcpy(PyBytes_AS_STRING(copy), &(Whole){*area, rest.size}, sizeof(Whole));
+    memcpy(mempcpy(to, rest.data, rest.size), out->data + start, size);
+    PyObject **oldest = &wholes->answers[wholes->written++ % WHOLES_MAX];
+    Py_XSETREF(*oldest, copy);
     return 0;
 }
 
@@ -300,7 +306,7 @@ double batch_marginal_s(const Batch *batch) {
 }
 
 void batch_close(Batch *batch) {
-    for (Object *it = batch->objects; it; it = it->next) mesh_close(&it->mesh);
+    for (Object *it = batch->objects; it; it = it->next) wholes_clear(&it->reductions), mesh_close(&it->mesh);
     scratch_free(&batch->scratch);
 }
 

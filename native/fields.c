@@ -333,18 +333,16 @@ static int open_bounds(Field *field, int part, int side) {
                        (long long)field->mesh->table->owners[part].rank, field->mesh->table->name, field->name);
 }
 
-/* What the solver says that no sign * value of the patch exceeds. It is infinite if the patch must be read. */
-int field_bound(Field *field, const Patch *patch, int sign, double *bound) {
+/* The solver's bounds of one part's patches, for `bound_of`. They are good until the mesh is closed. */
+int field_bounds(Field *field, int part, int sign, Bounds *bounds) {
     int side = sign > 0;
-    const Storage *storage = &field->parts[patch->part];
-    const Array *array = &storage->bounds[side];
-    const Py_buffer *view = &array->view;
-    *bound = INFINITY;
-    if (!view->obj && !storage->unbounded[side] && open_bounds(field, patch->part, side)) return -1;
+    const Storage *storage = &field->parts[part];
+    const Py_buffer *view = &storage->bounds[side].view;
+    *bounds = (Bounds){0};
+    if (!view->obj && !storage->unbounded[side] && open_bounds(field, part, side)) return -1;
     if (storage->unbounded[side]) return 0;
-    if (patch->row >= (view->ndim ? view->shape[0] : 1)) return 0;
-    double given = load(array->kind, (char *)view->buf + (view->ndim ? patch->row * view->strides[0] : 0));
-    if (isfinite(given)) *bound = sign * given;
+    *bounds = (Bounds){view->buf, 1, 0, storage->bounds[side].kind};
+    if (view->ndim) bounds->rows = view->shape[0], bounds->stride = view->strides[0];
     return 0;
 }
 

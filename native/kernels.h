@@ -21,6 +21,7 @@
 #define GROUP 16        /* patches under one bounding box; ranks tend to hold neighbours side by side */
 #define TILE_CELLS 4096 /* larger patches are reduced in tiles */
 #define COVER_SIDE 64
+#define WHOLES_MAX 8
 #define INLINE static inline __attribute__((always_inline))
 
 /* Compiles a static function twice. The loader picks the one for this CPU, and both give the same bits. */
@@ -57,6 +58,12 @@ INLINE int output_add(Output *out, const void *data, size_t size) {
     memcpy(to, data, size);
     return 0;
 }
+
+/* Some bytes that belong to someone else. */
+typedef struct {
+    const char *data;
+    size_t size;
+} Span;
 
 /* Memory that is freed all at once. */
 typedef struct Scratch {
@@ -182,9 +189,22 @@ typedef struct {
     int64_t rank, first; /* its first patch */
 } Owner;
 
+/* Answers to questions whose regions hold all of a table. Each is bytes, as batch.c writes them, or NULL. */
+typedef struct {
+    PyObject *answers[WHOLES_MAX];
+    unsigned written;
+} Wholes;
+
+/* What questions have found out about a whole table, which is true for as long as that lasts. */
+typedef struct {
+    Wholes layouts;
+    uint64_t area, print; /* as in a Tally; the first is 0 until they are known */
+} Findings;
+
 typedef struct {
     Box bounds;
     const Grid *grid;
+    Findings *findings;
     int64_t count, tiles, parts;
     Patch *patches;
     Box *groups;
@@ -192,6 +212,10 @@ typedef struct {
     PyObject *name, *grid_owner;
     int64_t sides[3]; /* in cells, if all patches have the same; otherwise the first is 0 */
 } Table;
+
+INLINE void wholes_clear(Wholes *wholes) {
+    for (int at = 0; at < WHOLES_MAX; at++) Py_CLEAR(wholes->answers[at]);
+}
 
 const Grid *grid_of(PyObject *capsule);
 const Table *table_of(PyObject *capsule);
@@ -248,6 +272,11 @@ INLINE Box clipped(const Box *a, const Box *b) {
         box.hi[axis] = least(a->hi[axis], b->hi[axis]);
     }
     return box;
+}
+
+INLINE bool contains(const Box *outer, const Box *inner) {
+    Box within = clipped(outer, inner);
+    return !memcmp(&within, inner, sizeof within);
 }
 
 INLINE uint64_t volume(const Box *box) {
@@ -331,6 +360,19 @@ typedef struct {
     int stagger; /* the axes along which it has a value for each edge, and so one more than it has cells */
 } Cells;
 
+/* One number for each row of a field, or for none. */
+typedef struct {
+    const char *first;
+    int64_t rows, stride;
+    Kind kind;
+} Bounds;
+
+/* What the solver says that no sign * value of the patch exceeds. It is infinite if the patch must be read. */
+INLINE double bound_of(Bounds bounds, const Patch *patch, int sign) {
+    double given = patch->row < bounds.rows ? load(bounds.kind, bounds.first + patch->row * bounds.stride) : NAN;
+    return isfinite(given) ? sign * given : INFINITY;
+}
+
 /* Writes the values of a stored field that `task` wants, as doubles. */
 typedef int Gather(void *task, Field *field, char *to);
 
@@ -345,7 +387,7 @@ int64_t field_stacked_places(const Field *field, const Patch *patch, Cells *cell
 int field_places(Field *field, const Patch *patch, Cells *cells);
 int field_fetch(Field *field, PyObject *places, Array *values);
 int field_derive(Field *field, Gather *gather, void *task, size_t count, Py_buffer *values);
-int field_bound(Field *field, const Patch *patch, int sign, double *bound);
+int field_bounds(Field *field, int part, int sign, Bounds *bounds);
 char *field_memo(Field *field, int sign, size_t cleared, size_t size);
 void mesh_close(Mesh *mesh);
 PyObject *py_check(PyObject *module, PyObject *args);
@@ -406,6 +448,7 @@ PyObject *py_answer_staged(PyObject *module, PyObject *args);
 /* ---- samples.c ---- */
 
 Kernel answer_probe, answer_line, answer_window;
+bool line_misses(const Table *table, const Span *question);
 PyObject *py_trace(PyObject *module, PyObject *args);
 
 /* One block of a window's answer, spread over the samples that it stands for. */
@@ -590,12 +633,6 @@ int reduce_remotely(Mesh *mesh, Question *question, Field *const fields[2], cons
 /* ---- reductions.c, layouts.c, points.c, joining.c ---- */
 
 Kernel answer_reduction, answer_layout;
-
-/* Some bytes that belong to someone else. */
-typedef struct {
-    const char *data;
-    size_t size;
-} Span;
 
 /* The buffers of a Python sequence. */
 typedef struct {

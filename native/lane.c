@@ -120,9 +120,11 @@ static int answer_gateway(Batch *batch, const Py_buffer *rings, PyObject *outbox
     Gap gap = find_gap(head, untaken, memory->len);
     if (gap.start < (int64_t)sizeof *head || gap.start > gap.end || gap.top > memory->len) return malformed();
     label.answered = label.asked;
-    if (!questions.data && read_staged(rings, label.gateway, &label.answered, &batch->scratch, &questions)) return -1;
+    Scratch *copy = NULL; /* The next gateway's questions get the same memory, which is then in the cache. */
+    if (!questions.data && read_staged(rings, label.gateway, &label.answered, &copy, &questions)) return -1;
     batch->out = (Output){(char *)memory->buf + gap.start, 0, gap.end - gap.start};
     int status = batch_answer(batch, questions.data, questions.size);
+    scratch_free(&copy);
     label.start = batch->out.owner ? gap.top : gap.start;
     label.end = label.start + batch->out.size;
     if (!status && batch->out.owner) status = move_in(&batch->out, outbox, memory, &label), batch->cpu_s = 0;

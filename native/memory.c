@@ -10,7 +10,7 @@
 #define AHEAD_BYTES 4096
 #define SMALL_BYTES_MAX 1024 /* that allocators find at once */
 #define BLOCK_BYTES (96 << 10)
-#define SPARES_MAX 2
+#define SPARES_MAX 4
 
 /* Makes room for `size` more bytes. */
 int output_grow(Output *out, size_t size) {
@@ -44,7 +44,7 @@ void *scratch_take(Scratch **scratch, size_t count, size_t size) {
     size_t bytes = (count * size + sizeof(max_align_t) - 1) / sizeof(max_align_t) * sizeof(max_align_t);
     Scratch *block = *scratch;
     if (!block || bytes > block->room - block->used) {
-        size_t room = bytes > SMALL_BYTES_MAX && bytes < BLOCK_BYTES ? BLOCK_BYTES : bytes;
+        size_t room = (spare_count || bytes > SMALL_BYTES_MAX) && bytes < BLOCK_BYTES ? BLOCK_BYTES : bytes;
         block = room == BLOCK_BYTES && spare_count ? spares[--spare_count] : PyMem_Malloc(sizeof *block + room);
         if (!block) return PyErr_NoMemory();
         block->next = *scratch, block->used = 0, block->room = room;

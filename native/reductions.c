@@ -108,9 +108,11 @@ static void fold(void *task, const Job *job, const Summary *summary) {
     }
     if (!summary->count) return;
     tally->count += summary->count;
-    double bound;
-    if (scan->searching && !field_bound(scan->field, job->patch, scan->sign, &bound))
+    Bounds bounds;
+    if (scan->searching && !field_bounds(scan->field, job->patch->part, scan->sign, &bounds)) {
+        double bound = bound_of(bounds, job->patch, scan->sign);
         scan->disproved |= summary->value.value > bound + BOUND_ROUNDING * fabs(bound);
+    }
     if (!scan->sign) {
         const double *spacing = scan->selection.grid->level[job->patch->level].spacing;
         if (scan->share)
@@ -508,10 +510,8 @@ static size_t rank_candidates(const Scan *scan, Candidate *candidates, size_t co
 
 /* If the bound of a patch that is wholly in the region is tight, no less likely patch can beat it. */
 static size_t through_first_whole(const Scan *scan, const Candidate *candidates, size_t count) {
-    for (size_t at = 0; at < count; at++) {
-        Box within = clipped(&candidates[at].patch->box, &scan->question->body.reach);
-        if (!memcmp(&within, &candidates[at].patch->box, sizeof within)) return at + 1;
-    }
+    for (size_t at = 0; at < count; at++)
+        if (contains(&scan->question->body.reach, &candidates[at].patch->box)) return at + 1;
     return count;
 }
 
@@ -551,21 +551,33 @@ static int scan_start(Scan *scan, Mesh *mesh, Question *question) {
     return 0;
 }
 
+INLINE const Patch *next_of_all(const Table *table, const Patch *patch) {
+    patch = patch ? patch + 1 : table->patches;
+    return patch < table->patches + table->count ? patch : NULL;
+}
+
 /* With no room for `candidates`, it uses no bounds. */
 static int scan_all(Scan *scan, Mesh *mesh, Question *question, Candidate *candidates) {
     const Table *table = mesh->table;
     const Box *reach = &question->body.reach;
     size_t count = 0, unbounded = 0;
-    scan->tally.area = scan->tally.print = 0, scan->searching = scan->disproved = false;
+    scan->searching = scan->disproved = false;
     Field *fields[] = {scan->field, scan->where.field};
     if (reduce_remotely(mesh, question, fields, &scan->selection, fold, scan, &scan->done)) return -1;
     /* A bound says nothing of the NaNs in a condition, and those are counted too. */
     bool bounded = candidates && scan->sign && !question->body.where_size;
-    FOR_PATCHES(patch, table, reach) {
-        Box within = clipped(&patch->box, reach);
-        scan->tally.area += volume(&within), scan->tally.print += fingerprint(&within);
-        double bound = INFINITY;
-        if (bounded && field_bound(scan->field, patch, scan->sign, &bound)) return -1;
+    bool is_whole = contains(reach, &table->bounds), is_measured = is_whole && table->findings->area;
+    uint64_t area = is_measured ? table->findings->area : 0, print = is_measured ? table->findings->print : 0;
+    Bounds bounds = {0};
+    int32_t part = -1; /* whose bounds those are */
+    for (const Patch *patch = NULL; (patch = is_whole ? next_of_all(table, patch) : next_patch(table, patch, reach));) {
+        if (!is_measured) {
+            Box within = clipped(&patch->box, reach);
+            area += volume(&within), print += fingerprint(&within);
+        }
+        if (bounded && patch->part != part && field_bounds(scan->field, part = patch->part, scan->sign, &bounds))
+            return -1;
+        double bound = bound_of(bounds, patch, scan->sign);
         if (bound < INFINITY) {
             candidates[count++] = (Candidate){bound, patch};
             continue;
@@ -573,6 +585,8 @@ static int scan_all(Scan *scan, Mesh *mesh, Question *question, Candidate *candi
         if (!unbounded++) recall_best(scan);
         if (selection_visit(&scan->selection, patch, enqueue, scan)) return -1;
     }
+    scan->tally.area = area, scan->tally.print = print;
+    if (is_whole) table->findings->area = area, table->findings->print = print;
     return flush(scan) || search(scan, candidates, count) ? -1 : 0;
 }
 

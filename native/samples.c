@@ -20,8 +20,10 @@
 /* One axis of a window. */
 typedef struct {
     int axis;
-    int32_t count, first, end; /* all the samples, and those in the domain */
-    int64_t *cells;            /* the finest cell of each, never falling, between two that are outside; or NULL */
+    int32_t count, first, end; /* all the samples, and those in the box that is of interest */
+    int64_t *cells;            /* the finest cell of each of those, never falling, between two outside; or NULL */
+    int64_t inside, ends[2];   /* how many samples are in the domain, and the cells of the first and last of them */
+    double low, step;          /* the window's edge, and the distance between samples */
     double start, pace;        /* where sample 0 is, in finest cells, and samples to a cell; both only for guesses */
 } Axis;
 
@@ -465,6 +467,16 @@ INLINE bool misses(const Course *course, const Box *box) {
            (fabs(apart[0] * course->half[1] - apart[1] * course->half[0]) > reach[0] * rise + reach[1] * run);
 }
 
+/* True only if a line passes a table by. It reads the question where it lies, which has not been checked. */
+bool line_misses(const Table *table, const Span *question) {
+    QuestionBody body = LOAD(QuestionBody, question->data);
+    if (body.flags & ON_GLOBE || body.edges || body.segments != 1 || question->size < sizeof body + sizeof(Segment))
+        return false;
+    Segment segment = LOAD(Segment, question->data + sizeof body);
+    Course course = course_of(table->grid, &segment);
+    return misses(&course, &table->bounds);
+}
+
 static int follow(Sampling *sampling, const Segment *segment) {
     const Table *table = sampling->table;
     int64_t samples = sampling->question->body.samples[0], all[2] = {segment->first, segment->end};
@@ -554,6 +566,8 @@ int answer_line(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     return conclude(&sampling, status, out, area);
 }
 
+INLINE Box domain_of(const Grid *grid) { return (Box){{0, 0, 0}, {grid->count[0], grid->count[1], grid->count[2]}}; }
+
 /* How many of a line's samples are in the domain, and their cover. */
 PyObject *py_trace(PyObject *module, PyObject *args) {
     PyObject *capsule;
@@ -566,7 +580,7 @@ PyObject *py_trace(PyObject *module, PyObject *args) {
     const Grid *grid = grid_halved(grid_of(capsule), halved_axes(&question), &question.scratch);
     if (!grid) return scratch_free(&question.scratch), NULL;
     int64_t samples = question.body.samples[0], inside = 0;
-    Box domain = {{0, 0, 0}, {grid->count[0], grid->count[1], grid->count[2]}};
+    Box domain = domain_of(grid);
     uint64_t rows[COVER_SIDE] = {0};
     for (const Segment *segment = question.segments; segment < question.segments + question.body.segments; segment++) {
         int64_t range[2] = {segment->first, segment->end};
@@ -600,33 +614,50 @@ __attribute__((noinline)) static int32_t bisect_samples(const Axis *axis, int64_
     return low;
 }
 
-/* The first sample in the domain whose finest cell is this one or a later one. */
-INLINE int32_t sample_from(const Axis *axis, int64_t cell) {
-    double guess = (cell - axis->start) * axis->pace + 1, first = axis->first, end = axis->end;
+INLINE int32_t guess_sample(const Axis *axis, int64_t cell, double first, double end) {
+    double guess = (cell - axis->start) * axis->pace + 1;
     guess = guess > first ? guess : first;
-    int32_t at = guess < end ? guess : end;
+    return guess < end ? guess : end;
+}
+
+/* The first sample in the box of interest whose finest cell is this one or a later one. */
+INLINE int32_t sample_from(const Axis *axis, int64_t cell) {
+    int32_t at = guess_sample(axis, cell, axis->first, axis->end);
     return axis->cells[at - 1] < cell && axis->cells[at] >= cell ? at : bisect_samples(axis, cell);
 }
 
-/* Returns whether any sample is in the domain. */
-static int lay_axes(const Grid *grid, Question *question, Axis axes[2]) {
+INLINE int64_t sample_cell(const Grid *grid, const Axis *axis, int32_t at) {
+    return cell_at(grid, axis->axis, axis->low + (at + 0.5) * axis->step);
+}
+
+/* As `sample_from`, among all samples, and before their cells are known. */
+static int32_t seek_sample(const Grid *grid, const Axis *axis, int64_t cell) {
+    int32_t at = guess_sample(axis, cell, 0, axis->count);
+    while (at && sample_cell(grid, axis, at - 1) >= cell) at--;
+    while (at < axis->count && sample_cell(grid, axis, at) < cell) at++;
+    return at;
+}
+
+/* Finds the cells of the samples in a box within the domain, and returns whether there are any. */
+static int lay_axes(const Grid *grid, Question *question, const Box *box, Axis axes[2]) {
     const QuestionBody *body = &question->body;
     for (int side = 0; side < 2; side++) {
         Axis *axis = &axes[side];
-        *axis = (Axis){body->axes[side], body->samples[side]};
-        if (!(axis->cells = scratch_take(&question->scratch, axis->count + 2, sizeof(int64_t)))) return -1;
-        double low = body->box[axis->axis], step = (body->box[axis->axis + 3] - low) / axis->count;
+        int32_t count = body->samples[side], along = body->axes[side];
+        double low = body->box[along], step = (body->box[along + 3] - low) / count, density = grid->density[along];
         if (!(step >= 0 && isfinite(step))) return malformed();
-        int32_t count = axis->count, along = axis->axis;
-        int64_t *restrict cells = ++axis->cells;
-        cells[-1] = -1, cells[count] = grid->count[along];
-        for (int64_t at = 0, cell = -1; at < count; at++)
-            cells[at] = cell = most(cell, cell_at(grid, along, low + (at + 0.5) * step));
-        while (axis->first < count && cells[axis->first] < 0) axis->first++;
-        for (axis->end = count; axis->end && cells[axis->end - 1] == grid->count[along];) axis->end--;
+        *axis = (Axis){along, count, .low = low, .step = step, .pace = 1 / (step * density)};
+        axis->start = (low + step / 2 - grid->low[along]) * density;
+        axis->first = seek_sample(grid, axis, box->lo[along]), axis->end = seek_sample(grid, axis, box->hi[along]);
         if (axis->first >= axis->end) return 0;
-        axis->start = (low + step / 2 - grid->low[along]) * grid->density[along];
-        axis->pace = 1 / (step * grid->density[along]);
+        if (!(axis->cells = scratch_take(&question->scratch, count + 2, sizeof(int64_t)))) return -1;
+        int64_t *restrict cells = ++axis->cells;
+        cells[axis->first - 1] = -1, cells[axis->end] = grid->count[along];
+        for (int64_t at = axis->first, end = axis->end, cell = -1; at < end; at++)
+            cells[at] = cell = most(cell, sample_cell(grid, axis, at));
+        int32_t first = seek_sample(grid, axis, 0), end = seek_sample(grid, axis, grid->count[along]);
+        axis->inside = end - first;
+        axis->ends[0] = sample_cell(grid, axis, first), axis->ends[1] = sample_cell(grid, axis, end - 1);
     }
     return 1;
 }
@@ -634,8 +665,8 @@ static int lay_axes(const Grid *grid, Question *question, Axis axes[2]) {
 /* The level's cell that is slot 0, or -1 if the slots are samples. */
 INLINE int64_t first_cell(const Axis *axis, const Level *level) {
     if (!axis->cells) return -1;
-    int64_t first = coarsen(level, axis->axis, axis->cells[axis->first]);
-    return coarsen(level, axis->axis, axis->cells[axis->end - 1]) - first + 1 < axis->end - axis->first ? first : -1;
+    int64_t first = coarsen(level, axis->axis, axis->ends[0]);
+    return coarsen(level, axis->axis, axis->ends[1]) - first + 1 < axis->inside ? first : -1;
 }
 
 /* The finest cell that a slot reads. */
@@ -734,20 +765,41 @@ INLINE int add_rectangle(Sampling *sampling, const Patch *patch) {
     return output_add(&sampling->items, &item, sizeof item);
 }
 
-INLINE bool is_sampled(const Axis *axis, const Box *box) {
-    return sample_from(axis, box->lo[axis->axis]) < sample_from(axis, box->hi[axis->axis]);
+/* A table's bounds, cut along one axis of a window into 64 strips at most. A bit says whether each has a sample. */
+typedef struct {
+    int axis, shift;
+    int64_t lo;
+    uint64_t sampled;
+} Strips;
+
+INLINE Strips strips_of(const Axis *axis, const Box *bounds) {
+    int64_t lo = bounds->lo[axis->axis];
+    Strips it = {axis->axis, 58 - __builtin_clzll((bounds->hi[axis->axis] - 1 - lo) | 63), lo};
+    for (int32_t at = axis->first; at < axis->end; at++) it.sampled |= 1ull << ((axis->cells[at] - lo) >> it.shift);
+    return it;
+}
+
+INLINE bool may_be_sampled(Strips it, const Box *box) {
+    int first = (box->lo[it.axis] - it.lo) >> it.shift, last = (box->hi[it.axis] - 1 - it.lo) >> it.shift;
+    return it.sampled << (63 - last) >> (63 - last + first);
 }
 
 /* Among thousands of ranks, a window of the whole domain has far fewer samples here than there are patches. */
 static int add_rectangles(Sampling *sampling) {
     const Table *table = sampling->table;
     const Box *reach = &sampling->question->body.reach;
+    const Strips across = strips_of(sampling->axes, &table->bounds), up = strips_of(sampling->axes + 1, &table->bounds);
     for (int64_t first = 0; first < table->count; first += GROUP) {
         const Box *group = &table->groups[first / GROUP];
-        if (!meets(group, reach) || !is_sampled(&sampling->axes[0], group) || !is_sampled(&sampling->axes[1], group))
-            continue;
-        for (const Patch *it = table->patches + first; it < table->patches + least(first + GROUP, table->count); it++)
+        if (!(may_be_sampled(across, group) & may_be_sampled(up, group)) || !meets(group, reach)) continue;
+        const Patch *patches = table->patches + first;
+        unsigned likely = 0; /* The CPU could not foresee a branch for each patch. */
+        for (int at = 0, count = least(GROUP, table->count - first); at < count; at++)
+            likely |= (unsigned)(may_be_sampled(across, &patches[at].box) & may_be_sampled(up, &patches[at].box)) << at;
+        for (; likely; likely &= likely - 1) {
+            const Patch *it = &patches[__builtin_ctz(likely)];
             if (meets(&it->box, reach) && add_rectangle(sampling, it)) return -1;
+        }
     }
     return 0;
 }
@@ -812,7 +864,7 @@ static int sample_window(Mesh *mesh, Question *question, PyObject *sources, PyOb
     sampling.sources = sources, sampling.columns = columns, sampling.locates = locates;
     if (!(sampling.table = table_for(mesh, question))) return -1;
     if (!next_patch(sampling.table, NULL, &question->body.reach)) return 0;
-    int status = lay_axes(sampling.table->grid, question, sampling.axes);
+    int status = lay_axes(sampling.table->grid, question, &sampling.table->bounds, sampling.axes);
     if (status <= 0) return status;
     for (int level = 0; level < sampling.table->grid->levels; level++)
         for (int side = 0; side < 2; side++)
@@ -984,7 +1036,8 @@ static int spread_question(Canvas *canvas, Question *question, PyObject *parts, 
     const QuestionBody *body = &question->body;
     if (!(canvas->grid = grid_halved(canvas->grid, halved_axes(question), &question->scratch))) return -1;
     canvas->axes[0].count = body->samples[0], canvas->axes[1].count = body->samples[1];
-    int status = body->segments ? 1 : lay_axes(canvas->grid, question, canvas->axes);
+    Box domain = domain_of(canvas->grid);
+    int status = body->segments ? 1 : lay_axes(canvas->grid, question, &domain, canvas->axes);
     if (status <= 0) return status;
     Buffers bodies;
     if (!(canvas->sources = scratch_take(&question->scratch, body->samples[0] + body->samples[1], sizeof(int32_t))) ||

@@ -15,6 +15,7 @@ static void free_table(PyObject *capsule) {
     Table *table = (Table *)table_of(capsule);
     Py_DECREF(table->name);
     Py_DECREF(table->grid_owner);
+    wholes_clear(&table->findings->layouts);
     PyMem_Free(table);
 }
 
@@ -198,10 +199,12 @@ PyObject *py_table(PyObject *module, PyObject *args) {
         return NULL;
     Py_ssize_t parts = PyList_GET_SIZE(layouts), groups = count / GROUP + 1;
     if (count < 0 || parts != PyList_GET_SIZE(ranks)) return malformed(), NULL;
-    Table *table = PyMem_Malloc(sizeof *table + parts * sizeof(Owner) + groups * sizeof(Box) + count * sizeof(Patch));
+    Table *table = PyMem_Malloc(sizeof *table + sizeof(Findings) + parts * sizeof(Owner) + groups * sizeof(Box) +
+                                count * sizeof(Patch));
     if (!table) return PyErr_NoMemory();
     *table = (Table){.grid = grid_of(grid), .name = name, .grid_owner = grid};
-    table->owners = (Owner *)(table + 1);
+    table->findings = memset(table + 1, 0, sizeof(Findings));
+    table->owners = (Owner *)(table->findings + 1);
     table->groups = (Box *)(table->owners + parts);
     table->patches = (Patch *)(table->groups + groups);
     PyObject *capsule = PyCapsule_New(table, "table", free_table);
