@@ -54,7 +54,7 @@ _SLOW_THREADS = 4
 _WRITE_BYTES = 512 << 10  # So many take many packets anyway.
 _TICK_S_MIN = 0.2
 _EARLY_TICK_S = 0.25  # While the fast path sends, a boundary that needs Python anyway takes a tick that is this near.
-_STALLED_TICK_S = 0.1  # Ranks that go on again may have nothing to ring for.
+_STALLED_TICK_S = 0.1  # Ranks that go on again may have nothing to ring for. Where steps are long, it is half of one.
 logger = logging.getLogger(__name__)
 
 
@@ -77,6 +77,7 @@ class Agent:
         self._saved_attempt = 0  # The gateways lack nothing of this one, which has ended.
         self._offered = tree.Offers([])
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
+        self._rides_from = math.inf  # So does a beat after this.
         self._noted_at = -math.inf
         self._unnoted = False
         self._survey_at = 0.0
@@ -100,6 +101,7 @@ class Agent:
         self._fast_path = FastPath(self._ranks, self.meter, self._rung)
         self._stager = Stager(self._box)
         self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
+        self._reporter.deaths.on_death = self._note_death
         self.answerer = Answerer(self.node, self.frames, lambda: not self._ranks.state().regular_from)
         self.answerer.services[details.PATH] = self._details
         self.answerer.services[snapshot.READ] = partial(self._serve_tracks, read_band)
@@ -118,6 +120,7 @@ class Agent:
             self._receive,
             timings=self._reporter.timings,
             move_cost_s=self._move_cost_s,
+            before_beat=self._before_beat,
         )
         cluster.followers.append(self._follow_move)
         self._loop.add_reader(self.folder.doorbell, self._fast_path.hear, self.folder.doorbell)
@@ -235,16 +238,35 @@ class Agent:
             self._reporter.watch(self._loop.time(), self._bulk.problem)
         if self._loop.time() < self._ticks_from - _EARLY_TICK_S * self._fast_path.is_sending:
             return self._look(is_rung=True)
-        self._timer.cancel()  # This saves a wake, and a message.
-        self._tick(is_rung=True)
+        self._tick(is_rung=True)  # This saves a wake, and a message.
+
+    def _before_beat(self) -> None:
+        """A tick's report takes the beat's place."""
+        if (now := self._loop.time()) >= self._rides_from:
+            self._tick()
+        else:
+            self._reporter.note_progress(now)
+
+    def _note_death(self) -> None:
+        if self._reporter.stall:
+            self._tick()
 
     def _tick(self, is_rung: bool = False) -> None:
-        self._ticks_from = self._loop.time() + max(self.cluster.silence_s - 2 * self._ranks.state().step_s, _TICK_S_MIN)
+        """It comes about once a silence, or once a step if that is longer. Its timer is only for want of a wake."""
+        self._timer.cancel()
+        now, step_s, cluster = self._loop.time(), self._ranks.state().step_s, self.cluster
+        period_s = min(max(step_s, cluster.silence_s), 2 * cluster.silence_s)
+        self._ticks_from = now + max(cluster.silence_s - 2 * step_s, _TICK_S_MIN)
+        self._rides_from = now + period_s - cluster.heartbeat_s / 2
+        wait_s = period_s + 1.75 * cluster.heartbeat_s
         try:
             self._survey()
+            if not self._reporter.stall:
+                wait_s = min(wait_s, max(self._reporter.stalls_at - now, _STALLED_TICK_S))
+            elif self._reporter.stall != "dead":
+                wait_s = min(max(step_s / 2, _STALLED_TICK_S), cluster.silence_s)
         finally:
-            stalled = self._reporter.stall not in ("", "dead")
-            self._timer = self._loop.call_later(_STALLED_TICK_S if stalled else self.cluster.silence_s, self._tick)
+            self._timer = self._loop.call_later(wait_s, self._tick)
         self._look(in_full=True, is_rung=is_rung)
 
     def _survey(self) -> None:

@@ -10,6 +10,7 @@ import asyncio
 import ctypes
 import os
 import time
+from collections.abc import Callable
 
 from livesteer.agent.processes import rank_state
 from livesteer.frames import life
@@ -23,6 +24,7 @@ _LIBC = ctypes.CDLL(None)
 class Deaths:
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
+        self.on_death: Callable[[], None] = lambda: None
         self._attempt = 0
         self._ended_at: dict[int, float | None] = {}  # Every rank that has been looked at is here.
         self._pidfds: dict[int, int] = {}
@@ -50,6 +52,7 @@ class Deaths:
     def _note(self, rank: int) -> None:
         self._ended_at[rank] = time.time()
         self._release(rank)
+        self.on_death()
 
     def _release(self, rank: int) -> None:
         pidfd = self._pidfds.pop(rank)

@@ -44,6 +44,17 @@ class Reporter:
         self._vitals = None
         self.reported = 0
 
+    @property
+    def stalls_at(self) -> float:
+        """When the run counts as stalled, unless another step is seen to end."""
+        return self._moved_at + tree.stall_s(self._ranks.state().step_s)
+
+    def note_progress(self, now: float) -> None:
+        """The sooner a step's end is seen, the sooner a stall after it is. Only `watch` ends a stall."""
+        if not self.stall and (ballots := self._frames.least(control.BALLOTS)) != self._ballots:
+            self._ballots = ballots
+            self._moved_at = now
+
     def watch(self, now: float, own_problem: str) -> None:
         """Look for a stall, and for anything that the ranks or the agent want clients to be told."""
         frames = self._frames
@@ -56,7 +67,7 @@ class Reporter:
             self._ballots = ballots
             self._moved_at = self._stalled_since(ballots, now)
             self.stall = ""
-        elif now - self._moved_at > tree.stall_s(self._ranks.state().step_s):
+        elif now > self.stalls_at:
             states = {rank_state(reader) for reader in frames.readers}
             self.stall = next(
                 it for it in ("dead", "stopped", "answering", "commanded", "working", "waiting") if it in states

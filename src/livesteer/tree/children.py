@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from functools import partial, reduce
 from operator import attrgetter, or_
@@ -19,7 +20,7 @@ from livesteer.model.release import OURS, Release, refusal
 from livesteer.tree.delays import Loss, Rate, Stamper
 from livesteer.tree.pulse import DROP_AFTER_SILENCES, Pulse
 from livesteer.wire import codec, secure, stripes, tree
-from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
+from livesteer.wire.link import MESSAGE_BYTES_MAX, Link, frame
 
 SUMMARIES_KEPT = 4
 _GREETING_S = 10.0
@@ -30,6 +31,7 @@ _NEWEST = attrgetter("newest")
 _SERIAL = attrgetter("serial")
 _OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged", "vitals.safe", "vitals.revised")
 _OF_HEARD = attrgetter("applied", "ended", "shared", "allowance.period")
+_IDLE = bytes(frame(tree.Idle()))
 _upward = codec.decoder(tree.Upward)
 logger = logging.getLogger(__name__)
 
@@ -74,7 +76,8 @@ class Child:
         # The child's latest covers are kept both as they came and unpacked.
         self.covers: tuple[dict[str, bytes], dict[str, int]] = ({}, {})
         self.newest = 0
-        self.silent = False
+        self.silent = self.is_agent = False
+        self.idled_at = -math.inf  # The last Idle was sent at this time.
         self.passed_at = 0.0  # The latest batch that the child has answered was sent at this time.
 
     @property
@@ -270,7 +273,8 @@ class Children:
             earlier.link.close()
         self._joined += 1
         child = self.by_name[hello.name] = Child(link, hello.name, self._joined, self._onward_s)
-        rate = None if child.name in self._cluster.nodes else self._rates.setdefault(child.name, Rate())
+        child.is_agent = child.name in self._cluster.nodes
+        rate = None if child.is_agent else self._rates.setdefault(child.name, Rate())
         child.stamper.go_on_from(self._losses.setdefault(child.name, child.stamper.loss), rate)
         child.release = hello.release
         self._refused.pop(hello.name, None)
@@ -394,11 +398,25 @@ class Children:
             elif silence_s > cluster.silence_s and not child.silent:
                 child.silent = True
                 self._owner.roster_changed(child)
-            if now - child.link.sent_at >= cluster.heartbeat_s * 0.9 or silence_s > cluster.heartbeat_s * 1.75:
-                child.link.send(tree.Beat(self._is_unheard(silence_s), orphaned))
+            self._beat(child, now, silence_s, orphaned)
         for link, since in list(self._strangers.items()):
             if self._pulse.silence_s(since) > _GREETING_S or len(self._strangers) > _STRANGERS_MAX:
                 link.close()
+
+    def _beat(self, child: Child, now: float, silence_s: float, orphaned: bool) -> None:
+        """Write to a child at every heartbeat. An agent is woken, and asked to speak, only at every other."""
+        link, heartbeat_s = child.link, self._cluster.heartbeat_s
+        # A child acts on the second such beat, so the first goes before silence runs out.
+        unheard = silence_s > self._cluster.silence_s - 1.25 * heartbeat_s
+        unsent_s, overdue_s = now - link.sent_at, 1.75 * heartbeat_s
+        if unsent_s < heartbeat_s * 0.9 and not (unheard if child.is_agent else silence_s > overdue_s):
+            return
+        can_wait = max(silence_s + child.stamper.trip.value, unsent_s) < overdue_s and link.sent_at > child.idled_at
+        if child.is_agent and can_wait and not (orphaned or unheard):
+            link.send_bytes(_IDLE)
+            child.idled_at = link.sent_at
+        else:
+            link.send(tree.Beat(unheard, orphaned))
 
 
 def _keep_latest(found: dict[str, tree.Member], members: list[tree.Member]) -> None:

@@ -18,14 +18,16 @@ from livesteer.model.release import Release, refusal
 from livesteer.tree import delays, topology
 from livesteer.tree.pulse import DROP_AFTER_SILENCES
 from livesteer.wire import codec, secure, stripes, tree
-from livesteer.wire.link import Link, dial
+from livesteer.wire.link import Link, dial, frame
 from livesteer.wire.tasks import keep_running
+from livesteer.wire.tls import Tls
 
 _HOME_RETRY_S = 10.0
 _COMPARE_S_MIN, _COMPARE_S_MAX = 0.5, 300.0  # between looks for a quicker parent, doubling
 _SPREAD_S = 0.5  # over which a cell's agents begin to look
 _LIFE_S_MIN = 0.1  # a link that ends sooner may do so every time, so the next waits for the rest of this
 _PATIENCE_MAX, _CALM_S = 8, 5.0
+_IDLE_BYTES = len(frame(tree.Idle()))
 _downward = codec.decoder(tree.Downward)
 logger = logging.getLogger(__name__)
 
@@ -57,7 +59,9 @@ class Uplink:
         striped: bool = False,
         timings: Callable[[float], tree.Timings] = tree.Timings,
         move_cost_s: Callable[[], float] = float,
+        before_beat: Callable[[], None] = lambda: None,
     ) -> None:
+        self._before_beat = before_beat
         self.lag_s = 0.0
         self._move_cost_s = move_cost_s
         self._timings = timings
@@ -302,6 +306,9 @@ class Uplink:
             self._take_beat(message, now)
         elif kind is tree.Stamp:
             self._take_stamp(link, message, now)
+        elif kind is tree.Idle:
+            if isinstance(link.transport, Tls):
+                link.transport.sleep_through(_IDLE_BYTES)
         elif kind is tree.Moved:
             self._cluster.adopt(message.topology)
         else:
@@ -309,8 +316,13 @@ class Uplink:
         if (was_silent or self._due_at - now < self._cluster.heartbeat_s * 1.5) and self._watch and not link.closed:
             self._watch.cancel()
             self._check(link, now)
-        if kind is tree.Beat and now - link.sent_at > self._cluster.heartbeat_s / 2:
-            link.send(tree.Beat())
+        # Speaking unasked, beside other traffic, saves the wake for the parent's question.
+        if kind is not tree.Idle and now - link.sent_at > self._cluster.heartbeat_s * (
+            0.5 if kind is tree.Beat else 1.5
+        ):
+            self._before_beat()
+            if link.sent_at < now:
+                link.send(tree.Beat())
 
     def _take_beat(self, beat: tree.Beat, now: float) -> None:
         """Beats that piled up while this process was busy say "unheard" too, but they all arrive at once."""
@@ -324,6 +336,8 @@ class Uplink:
 
     def _check(self, link: Link, due_at: float) -> None:
         now, cluster = self._loop.time(), self._cluster
+        if now - link.heard_at > cluster.heartbeat_s and isinstance(link.transport, Tls):  # An Idle may wait unread.
+            link.heard_at = max(link.heard_at, now - link.transport.quiet_s())
         if now - self._silenced_at > _CALM_S * self._patience:
             self._patience = 1
         doubt_s = cluster.silence_s - min(cluster.heartbeat_s, cluster.silence_s / 3)

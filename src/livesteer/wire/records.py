@@ -26,6 +26,7 @@ _TAG_BYTES = 16
 _SMALL_BYTES = 8 << 10  # Shorter pieces are joined, since a record costs more than copying them.
 _RECORDS_A_KEY = 1 << 18
 _LENGTH = struct.Struct("<I")
+ADDED_BYTES = _LENGTH.size + _TAG_BYTES  # A record is so much longer than what it holds.
 
 
 class BadRecord(ssl.SSLError):
@@ -82,6 +83,10 @@ class Opener(_Cipher):
         super().__init__(key)
         self._held: list[bytes | memoryview] = []  # The start of a record that has not all come.
         self._lacking = 0  # The bytes that must follow before it is worth another look.
+
+    @property
+    def is_between_records(self) -> bool:
+        return not self._held
 
     def open(self, data: bytes) -> Iterator[bytes]:
         """The contents of each record that these bytes complete. Raises BadRecord."""

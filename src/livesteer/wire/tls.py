@@ -9,8 +9,11 @@ If both ends have offered LARGE_RECORDS, TLS carries only the keys for those: se
 from __future__ import annotations
 
 import asyncio
+import math
 import os
+import socket
 import ssl
+import struct
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, cast
@@ -24,6 +27,7 @@ _HEADER_BYTES = 5  # of a record of TLS; the last two are its length
 _RECORD_BYTES = 16 << 10
 _RECORDS_A_WRITE = 8  # so that the peer decrypts some while the rest are encrypted
 _FED_BYTES = 2 * _RECORD_BYTES  # at a time, since OpenSSL keeps the largest buffer that it has needed
+_LAST_DATA = struct.Struct("52xI")  # Linux's tcpi_last_data_recv, in ms
 
 
 class Tls(asyncio.Protocol, asyncio.Transport):
@@ -45,6 +49,8 @@ class Tls(asyncio.Protocol, asyncio.Transport):
         self._sealer: Sealer | None = None
         self._opener: Opener | None = None
         self._unfed = b""  # part of a record that has come before the protocol was made
+        self._small_bytes = 0  # A lone record of this size does not wake the process.
+        self._is_dozing = False  # It is False while part of a record has come, since the rest may be as small.
 
     async def opened(self) -> Any:
         """The protocol. Raises OSError if the handshake fails."""
@@ -148,6 +154,26 @@ class Tls(asyncio.Protocol, asyncio.Transport):
     def resume_reading(self) -> None:
         self._transport.resume_reading()
 
+    def sleep_through(self, plain_bytes: int) -> None:
+        """From now on, a lone write of so few bytes stays in the kernel until more come. It needs large records."""
+        if self._opener and not self._small_bytes:
+            from livesteer.wire.records import ADDED_BYTES
+
+            self._small_bytes = plain_bytes + ADDED_BYTES
+
+    def quiet_s(self) -> float:
+        """How long ago the last bytes came, with those that are slept through. Infinite if none are."""
+        if not self._small_bytes or self._transport.is_closing():
+            return math.inf
+        facts = self.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
+        return _LAST_DATA.unpack(facts)[0] / 1e3
+
+    def _doze(self, is_dozing: bool) -> None:
+        if not self._transport.is_closing():
+            self._is_dozing = is_dozing
+            least_bytes = self._small_bytes + 1 if is_dozing else 1
+            self.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
+
     def _open_with(self, data: bytes) -> bytes:
         """Returns what follows the opening. TLS gets one record at a time, so that it takes none of that."""
         data, self._unfed = self._unfed + data, b""
@@ -207,6 +233,8 @@ class Tls(asyncio.Protocol, asyncio.Transport):
             return self._transport.abort()
         if plain is None and data and not self._transport.is_closing():
             self._inner.data_received(b"")
+        if self._small_bytes and self._is_dozing != opener.is_between_records:
+            self._doze(opener.is_between_records)
 
     def _read(self) -> None:
         tls, incoming, is_closing = self._tls, self._incoming, self._transport.is_closing

@@ -75,6 +75,13 @@ class Beat(Message):
     release: Release | None = None  # The parent gives its own in the answer to a Hello.
 
 
+class Idle(Message):
+    """Takes the place of every other Beat to an agent, and needs no answer.
+
+    It is the shortest of all messages, which is how the agent's kernel knows not to wake it.
+    """
+
+
 class Stamp(Message):
     """From a parent. It and its answer only ride other writes, as `tree.delays` describes."""
 
@@ -551,6 +558,20 @@ Upward = (
     | Move
 )
 Downward = (
-    Beat | Stamp | Batch | Repeat | Stand | Recall | Stored | Keep | Read | Entries | Rewind | Settings | Moved | Denied
+    Beat
+    | Idle
+    | Stamp
+    | Batch
+    | Repeat
+    | Stand
+    | Recall
+    | Stored
+    | Keep
+    | Read
+    | Entries
+    | Rewind
+    | Settings
+    | Moved
+    | Denied
 )
 Verdict = Granted | Page | Denied
