@@ -280,7 +280,9 @@ class Children:
         self._refused.pop(hello.name, None)
         link.on_message = partial(self._receive, child)
         link.on_close = lambda _: self._lose(child)
-        link.send(tree.Beat(orphaned=self._orphaned(), lag_s=self._onward_s(), release=OURS))
+        # Its lag takes seconds to show, and an agent that has left for one pause must not come back for the next.
+        holdup_s = self._pulse.holdup_s(self._cluster.silence_s) if child.is_agent else 0.0
+        link.send(tree.Beat(orphaned=self._orphaned(), lag_s=max(self._onward_s(), holdup_s), release=OURS))
         if self._cluster.layout.version:
             link.send(tree.Moved(self._cluster.topology))
         self._owner.roster_changed(child)

@@ -30,6 +30,14 @@ class Pulse:
             silence_s -= ended - max(began, heard_at)
         return silence_s
 
+    def holdup_s(self, lately_s: float) -> float:
+        """How long this process was last held up, if that has ended so lately."""
+        now = self._loop.time()
+        if (unfired_s := now - self._fired_at) > 2 * self._interval_s:
+            return unfired_s - self._interval_s
+        began, ended = self._holdups[-1] if self._holdups else (now, now)
+        return ended - began if now - ended < lately_s else 0.0
+
     def cancel(self) -> None:
         self._timer.cancel()
 
