@@ -242,20 +242,18 @@ class Agent:
 
     def _before_beat(self) -> None:
         """A tick's report takes the beat's place."""
-        if (now := self._loop.time()) >= self._rides_from:
+        if self._loop.time() >= self._rides_from:
             self._tick()
-        else:
-            self._reporter.note_progress(now)
 
     def _note_death(self) -> None:
         if self._reporter.stall:
             self._tick()
 
     def _tick(self, is_rung: bool = False) -> None:
-        """It comes about once a silence, or once a step if that is longer. Its timer is only for want of a wake."""
+        """It comes about once a silence, or a little less often in long steps. Its timer is only for want of a wake."""
         self._timer.cancel()
         now, step_s, cluster = self._loop.time(), self._ranks.state().step_s, self.cluster
-        period_s = min(max(step_s, cluster.silence_s), 2 * cluster.silence_s)
+        period_s = min(max(step_s, cluster.silence_s), 1.5 * cluster.silence_s)
         self._ticks_from = now + max(cluster.silence_s - 2 * step_s, _TICK_S_MIN)
         self._rides_from = now + period_s - cluster.heartbeat_s / 2
         wait_s = period_s + 1.75 * cluster.heartbeat_s

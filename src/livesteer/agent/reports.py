@@ -14,6 +14,8 @@ from livesteer.model.catalogue import Catalogue
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 
+_WAY_S = 0.2  # A gateway times a stall from its own news of the last step, which may have taken so long to reach it.
+
 
 class Reporter:
     """`stall` says why no step finishes, and is empty while they do."""
@@ -47,13 +49,7 @@ class Reporter:
     @property
     def stalls_at(self) -> float:
         """When the run counts as stalled, unless another step is seen to end."""
-        return self._moved_at + tree.stall_s(self._ranks.state().step_s)
-
-    def note_progress(self, now: float) -> None:
-        """The sooner a step's end is seen, the sooner a stall after it is. Only `watch` ends a stall."""
-        if not self.stall and (ballots := self._frames.least(control.BALLOTS)) != self._ballots:
-            self._ballots = ballots
-            self._moved_at = now
+        return self._moved_at + tree.stall_s(self._ranks.state().step_s) + _WAY_S
 
     def watch(self, now: float, own_problem: str) -> None:
         """Look for a stall, and for anything that the ranks or the agent want clients to be told."""
