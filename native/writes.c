@@ -1,13 +1,13 @@
 /* The loops of built-in writes of one number, set or added in a box of floats. The rules are in livesteer/commands. */
 #include "kernels.h"
 
-enum { READ, SET, ADD, SAVE, RESTORE };
+enum { READ, SET, ADD, SAVE, RESTORE, COMPARE };
 
 typedef struct {
     int action;
     double value, least, most;
-    bool unordered;
-    char *kept; /* the cells end to end, x fastest, that SAVE fills and RESTORE reads */
+    bool unordered; /* READ has met a NaN, or COMPARE a cell that differs */
+    char *kept; /* the cells end to end, x fastest, that SAVE fills and the actions after it read */
     Py_ssize_t kept_bytes;
 } Sweep;
 
@@ -69,7 +69,10 @@ INLINE void change_line(int action, Kind kind, char *line, Py_ssize_t count, Py_
 INLINE void copy_line(Sweep *sweep, size_t size, char *line, Py_ssize_t count, Py_ssize_t stride) {
     if (stride == (Py_ssize_t)size) size *= count, count = 1;
     for (; count > 0; count--, line += stride, sweep->kept += size)
-        sweep->action == SAVE ? memcpy(sweep->kept, line, size) : memcpy(line, sweep->kept, size);
+        if (sweep->action == COMPARE)
+            sweep->unordered |= memcmp(line, sweep->kept, size) != 0;
+        else
+            sweep->action == SAVE ? memcpy(sweep->kept, line, size) : memcpy(line, sweep->kept, size);
 }
 
 INLINE void sweep_cells(Sweep *sweep, Kind kind, char *line, Py_ssize_t count, Py_ssize_t stride) {
@@ -100,7 +103,8 @@ static int misfit(void) {
 static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const Cut *cut, int dim, const int64_t *ghosts) {
     const Py_buffer *view = &array->view;
     if (array->kind > F4 || view->ndim != dim + (row >= 0) || row >= view->shape[0]) return misfit();
-    if (view->readonly && sweep->action != READ && sweep->action != SAVE) return usage_error("a field's array is read-only");
+    bool writes = sweep->action == SET || sweep->action == ADD || sweep->action == RESTORE;
+    if (view->readonly && writes) return usage_error("a field's array is read-only");
     char *corner = (char *)view->buf + most(row, 0) * view->strides[0];
     Py_ssize_t count[3] = {1, 1, 1}, stride[3] = {0};
     for (int axis = 0; axis < dim; axis++) {
@@ -163,16 +167,18 @@ PyObject *py_sweep(PyObject *module, PyObject *args) {
     Array rows = {0}, array = {0};
     int64_t ghosts[3];
     PyObject *kept = NULL;
-    if (!PyArg_ParseTuple(args, "OOO!O&id|Y", &storage, &given, &PyBytes_Type, &cuts, by_axis, ghosts, &sweep.action,
+    if (!PyArg_ParseTuple(args, "OOO!O&id|O", &storage, &given, &PyBytes_Type, &cuts, by_axis, ghosts, &sweep.action,
                           &sweep.value, &kept))
         return NULL;
     const Cut *first = (const Cut *)PyBytes_AS_STRING(cuts);
     Py_ssize_t count = PyBytes_GET_SIZE(cuts) / sizeof(Cut);
-    if (kept && sweep.action == SAVE && PyByteArray_Resize(kept, count_cells(first, count) * sweep.value)) return NULL;
-    if (kept) sweep.kept = PyByteArray_AS_STRING(kept), sweep.kept_bytes = PyByteArray_GET_SIZE(kept);
-    if (array_open_as(&rows, given, I8, 1, count)) return NULL;
-    int failed = sweep_patches(&sweep, storage, &array, &rows, first, ghosts);
-    PyBuffer_Release(&rows.view), PyBuffer_Release(&array.view);
+    if (sweep.action == SAVE && (!kept || !PyByteArray_Check(kept))) return malformed(), NULL;
+    if (sweep.action == SAVE && PyByteArray_Resize(kept, count_cells(first, count) * sweep.value)) return NULL;
+    Py_buffer cells = {0};
+    if (kept && PyObject_GetBuffer(kept, &cells, PyBUF_SIMPLE)) return NULL;
+    sweep.kept = cells.buf, sweep.kept_bytes = cells.len;
+    int failed = array_open_as(&rows, given, I8, 1, count) || sweep_patches(&sweep, storage, &array, &rows, first, ghosts);
+    PyBuffer_Release(&rows.view), PyBuffer_Release(&array.view), PyBuffer_Release(&cells);
     if (sweep.unordered) sweep.least = sweep.most = NAN;
     return failed ? NULL : Py_BuildValue("dd", sweep.least, sweep.most);
 }

@@ -174,7 +174,7 @@ def sweep(
     ghosts: _ByAxis,
     action: int,
     value: float,
-    kept: bytearray = ...,
+    kept: bytearray | np.ndarray = ...,
     /,
 ) -> tuple[float, float]:
     """Reads (0), sets (1) or adds to (2) the floats that `cut` has found. A read gives their range, or NaNs."""

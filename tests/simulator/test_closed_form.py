@@ -26,7 +26,7 @@ UNDONE = {
     "answers end with a write or a set": (Bindings, "note_change", lambda *_: None),
     "a shared buffer is copied": (Staging, "add", lambda *_: None),
     "a record follows new levels": (unattended, "needs_outline", lambda *_: False),
-    "a write that is taken back leaves no trace": (SideEffects, "kept_in", lambda *_: nullcontext()),
+    "a write that is taken back leaves no trace": (SideEffects, "keep", lambda _, originals, propose: propose()),
     "a check sees the calls before it": (Applier, "_showing_held_back", lambda *_: nullcontext()),
 }
 

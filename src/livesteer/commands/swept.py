@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+from math import isnan
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from livesteer import _native
 
-READ, SET, ADD, _SAVE, _RESTORE = range(5)
+READ, SET, ADD, _SAVE, _RESTORE, _COMPARE = range(6)
 
 
 class Swept(NamedTuple):
@@ -28,7 +29,11 @@ class Swept(NamedTuple):
         return np.frombuffer(kept, self.dtype)
 
     def write(self, storage: Any, cells: np.ndarray) -> None:
-        _native.sweep(storage, *self[:3], _RESTORE, 0.0, bytearray(cells.data))
+        _native.sweep(storage, *self[:3], _RESTORE, 0.0, cells)
+
+    def differs(self, storage: Any, cells: np.ndarray) -> bool:
+        """Whether any bit has changed since `read` gave these `cells`. It makes no second copy."""
+        return isnan(_native.sweep(storage, *self[:3], _COMPARE, 0.0, cells)[0])
 
     def is_copied(self, storage: Any) -> bool:
         return True

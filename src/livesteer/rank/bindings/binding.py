@@ -11,7 +11,6 @@ run. It is called whenever the solver has had control, and whenever a command ha
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable, Sequence
-from contextlib import AbstractContextManager, ExitStack
 from enum import IntEnum
 from functools import partial
 from operator import is_
@@ -172,7 +171,7 @@ class Bindings:
         self.unheard: set[str] = set()  # Each "object.name" that a command has set, and the solver has yet to act on.
         self.replaced: dict[str, Any] = {}  # Their former values, until `on_access` has assigned any other.
         # By object and field: what keeps `on_access` from undoing this boundary's writes (commands/written.py).
-        self.held: dict[Hashable, Callable[[], AbstractContextManager[None]]] = {}
+        self.held: dict[Hashable, Callable[[], Finish]] = {}
         self.watched: Any = None  # The `Originals` of what commands have written since the hook last ran.
         self.guard_edit: Callable[..., None] = lambda *_: None  # It hears of a command's edit that has no `keeper`.
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
@@ -238,10 +237,10 @@ class Bindings:
 
     def _holding_writes(self, on_access: Callable[[], object]) -> None:
         self.watched = None
-        with ExitStack() as stack:
-            for hold in self.held.values():
-                stack.enter_context(hold())
-            on_access()
+        finishes = [hold() for hold in self.held.values()]
+        on_access()
+        for finish in reversed(finishes):
+            finish()
 
     def run_hook(self, hook: Callable[[], Any]) -> Any:
         """For `on_access` and the proposal. What they edit is no command's doing."""

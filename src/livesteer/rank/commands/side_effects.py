@@ -6,8 +6,7 @@ the contract of steady proposals, which the checking mode tests.
 
 from __future__ import annotations
 
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
@@ -17,7 +16,7 @@ from livesteer.budget import clock
 from livesteer.budget.sensor import QUICK_S_MAX
 from livesteer.model.errors import UsageError
 from livesteer.rank.bindings.storage import is_writable
-from livesteer.rank.commands.undo import Block, Copies, Originals, copy_cells, differs, whole_rows
+from livesteer.rank.commands.undo import Copies, Originals, copy_cells, have_changed, whole_rows
 from livesteer.rank.objects.objects import Fielded
 
 
@@ -25,48 +24,50 @@ class SideEffects:
     def __init__(self) -> None:
         self._slow_asks: dict[tuple[str, str], int] = {}  # How often in a row each field's function has been slow.
 
-    @contextmanager
-    def kept_in(self, originals: Originals) -> Iterator[None]:
-        """Around a call of the proposal."""
-        watched = [
-            (owner, name, rows, copy_cells(values, blocks))
-            for owner, written, rows, own_blocks in places_of(originals)
-            for name, values, blocks in self._beside(owner, written, rows, own_blocks)
-        ]
+    def keep(self, originals: Originals, propose: Callable[[], bool]) -> bool:
+        """Call `propose`, and add to the `originals` what that changes beside their writes."""
+        watched = []
+        for write in originals.writes:
+            owner, written, _ = write.field
+            own, blocks = owner.array(written), [block for block, _ in write.before]
+            for name, is_alike in _fields_beside(owner, written):
+                if (values := self._ask(owner, name)) is not None:
+                    parts = blocks if is_alike and type(values) is type(own) else whole_rows(values, write.rows)
+                    watched.append((owner, name, write.rows, copy_cells(values, parts)))
         try:
-            yield
+            return propose()
         finally:
             for owner, name, rows, copies in watched:
-                with suppress(UsageError):
-                    values = owner.array(name)
-                    if any([differs(block.read(values), cells) for block, cells in copies]):
+                try:
+                    if have_changed(owner.array(name), copies):
                         originals.side_effects.append(partial(_put_back, owner, name, rows, copies))
-
-    def _beside(
-        self, owner: Fielded, written: str, rows: np.ndarray, blocks: list[Block]
-    ) -> Iterator[tuple[str, Any, list[Block]]]:
-        """The other fields that have these rows. One that is stored in another way is watched in whole rows."""
-        own, declared = owner.array(written), owner.stored[written]
-        for name, field in owner.stored.items():
-            has_rows = owner.spec.traits.boxes or field.association == declared.association
-            if name != written and has_rows and (values := self._ask(owner, name)) is not None:
-                is_alike = type(values) is type(own) and owner.dtypes[name] == owner.dtypes[written]
-                is_alike = is_alike and (field.association, field.ghosts) == (declared.association, declared.ghosts)
-                yield name, values, blocks if is_alike else [*whole_rows(values, rows)]
+                except UsageError:
+                    continue
 
     def _ask(self, owner: Fielded, name: str) -> Any:
-        """None for a field whose function has twice been slow, since that makes a copy, and not the solver's state."""
-        if (slow_asks := self._slow_asks.get((owner.key, name), 0)) > 1:
+        """None for a field whose function is always slow, since that makes a copy, and not the solver's state.
+
+        The wall clock is cheap, and raises the suspicion. Two calls in a row then confirm it by the thread's own time.
+        """
+        if (slow_asks := self._slow_asks.get((owner.key, name), 0)) > 2:
             return None
-        began_s = clock.held_s()
+        read_clock = clock.held_s if slow_asks else clock.now_s
+        began_s = read_clock()
         values = owner.arrays([name])[name]
-        self._slow_asks[owner.key, name] = slow_asks + 1 if clock.held_s() - began_s > QUICK_S_MAX else 0
-        return values if isinstance(values, np.ndarray | list) else None
+        self._slow_asks[owner.key, name] = slow_asks + 1 if read_clock() - began_s > QUICK_S_MAX else 0
+        return values if isinstance(values, (np.ndarray, list)) else None
 
 
-def places_of(originals: Originals) -> list[tuple[Fielded, str, np.ndarray, list[Block]]]:
-    """The object, field, rows and blocks of each write."""
-    return [(it.field.owner, it.field.name, it.rows, [block for block, _ in it.before]) for it in originals.writes]
+def _fields_beside(owner: Fielded, written: str) -> Iterator[tuple[str, bool]]:
+    """The other fields that have the same rows, and whether each is stored alike. If not, whole rows are watched."""
+    own, dtypes = owner.stored[written], owner.dtypes
+    for name, field in owner.stored.items():
+        if name == written:
+            continue
+        if field.association == own.association:
+            yield name, field.ghosts == own.ghosts and dtypes[name] == dtypes[written]
+        elif owner.spec.traits.boxes:
+            yield name, False
 
 
 def restore_cells(storage: Any, copies: Copies) -> None:

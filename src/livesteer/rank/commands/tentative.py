@@ -90,8 +90,7 @@ class Tentative:
                 self._done.append((tried, self._lap_s()))
                 has_run = tried.result is not None
                 if has_run and is_harmless and tried.originals:
-                    with self._side_effects.kept_in(tried.originals):
-                        has_run = is_harmless()
+                    has_run = self._side_effects.keep(tried.originals, is_harmless)
                 if has_run and tried.result:
                     votes[place] = _VOTES[tried.result.fate]
                 elif tried.is_checked and not is_harmless:

@@ -17,6 +17,7 @@ from copy import copy
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import Struct
 
 from livesteer.commands.cells import PatchCells
 from livesteer.commands.swept import Swept
@@ -55,7 +56,7 @@ class _Field(NamedTuple):
     table: int  # the identity of the owner's table at the time
 
 
-class _Table(NamedTuple):
+class _Table(Struct):
     """An object's table, as it was when a field was written."""
 
     table: Any
@@ -69,17 +70,19 @@ class _Table(NamedTuple):
         return owner.tables_set == self.tables_set and all(map(np.array_equal, self.columns, owner.columns()))
 
 
-class _Write(NamedTuple):
+class Overwritten(Struct):
     field: _Field
     rows: np.ndarray
     before: Copies
+    nbytes: int
+    is_in_table: bool  # A handler may also name spare rows.
 
 
 class Originals:
     """What one command, or several in turn, have overwritten on this rank."""
 
     def __init__(self) -> None:
-        self.writes: list[_Write] = []
+        self.writes: list[Overwritten] = []
         self._tables: dict[_Field, _Table] = {}
         self.side_effects: list[Callable[[], None]] = []  # They take back what the proposal has made of the writes.
         self._kept: dict[_Field, int] = {}  # So many bytes are kept of each.
@@ -97,7 +100,7 @@ class Originals:
 
     @property
     def nbytes(self) -> int:
-        return sum([cells.nbytes for write in self.writes for _, cells in write.before])
+        return sum(self._kept.values())
 
     def keep_rows(self, owner: Fielded, field: str, values: Any, rows: Any) -> None:
         if _Field(owner, field, id(owner.table)) not in self._whole:
@@ -112,8 +115,9 @@ class Originals:
             if rows is None:
                 rows = _row_numbers(values, None)
                 self._whole.add(field)
-            parts = whole_rows(values, rows) if blocks is None else blocks
-            self._add(_Write(field, rows, copy_cells(values, parts)), values)
+            before = copy_cells(values, whole_rows(values, rows) if blocks is None else blocks)
+            nbytes = sum([cells.nbytes for _, cells in before])
+            self._add(Overwritten(field, rows, before, nbytes, blocks is not None), values)
 
     def keep_value(self, owner: Parameters, name: str, copied: bool = False) -> None:
         saved = owner.saved()
@@ -126,7 +130,8 @@ class Originals:
             self._values[owner] = values | self._values.get(owner, {})
         self._tables |= later._tables
         for write in [it for it in later.writes if it.field not in self._whole]:
-            self._add(write, write.field.owner.array(write.field.name) if self._stands(write.field) else None)
+            may_grow = write.field in self._kept and self._stands(write.field)
+            self._add(write, write.field.owner.array(write.field.name) if may_grow else None)
 
     def fingerprint(self) -> list[Hashable]:
         """Of the present state of the rows and parameters that were written."""
@@ -144,6 +149,18 @@ class Originals:
         """Whether the cells are all still where they were."""
         return all(map(self._stands, self._tables))
 
+    def present_values(self, owner: Fielded, name: str) -> Any:
+        """The field's array, for reading what was written. None if that is no longer where it was."""
+        if owner.is_deleted:
+            return None
+        for field, table in self._tables.items():
+            if field.owner is owner and field.name == name and not table.is_in_force(owner):
+                return None
+        try:
+            return owner.array(name)
+        except UsageError:
+            return None
+
     def prepare(self) -> bool:
         """Whatever is likely to fail, so that all ranks may know of it before any has put a value back."""
         written = list(self._rows_by_field())
@@ -154,9 +171,10 @@ class Originals:
     def put_back_cells(self) -> bool:
         for put_back in self.side_effects:
             put_back()
-        for field, _, before in reversed(self.writes):
+        for write in reversed(self.writes):
+            field = write.field
             owner, storage = field.owner, field.owner.array(field.name)
-            for part, cells in before:
+            for part, cells in write.before:
                 if differs(now := part.read(storage), cells):
                     now[...] = cells
                     part.write(storage, now)
@@ -174,14 +192,12 @@ class Originals:
         for owner, values in self._values.items():
             owner.put_back(values)
 
-    def _add(self, write: _Write, values: Any) -> None:
+    def _add(self, write: Overwritten, values: Any) -> None:
         """However often a field is written, what is kept stays within a few times its size."""
         field = write.field
         self.writes.append(write)
-        is_first = (
-            field not in self._kept
-        )  # It is never too much, and the size of a list takes a pass over its patches.
-        self._kept[field] = self._kept.get(field, 0) + sum([cells.nbytes for _, cells in write.before])
+        is_first = field not in self._kept  # That is never too much, and a list's size takes a pass over its patches.
+        self._kept[field] = self._kept.get(field, 0) + write.nbytes
         if values is not None and not is_first and self._kept[field] > _size(values):
             self.keep_rows(field.owner, field.name, values, None)
 
@@ -204,6 +220,13 @@ class Originals:
 
 def copy_cells(storage: Any, blocks: Sequence[Block]) -> Copies:
     return [(it, it.read(storage) if it.is_copied(storage) else it.read(storage).copy()) for it in blocks]
+
+
+def have_changed(storage: Any, copies: Copies) -> bool:
+    for block, cells in copies:
+        if block.differs(storage, cells) if type(block) is Swept else differs(block.read(storage), cells):
+            return True
+    return False
 
 
 def differs(now: np.ndarray, before: np.ndarray) -> bool:

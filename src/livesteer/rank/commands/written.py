@@ -9,16 +9,12 @@ A change that outlasts the hook proves nothing. It may have reached the solver, 
 
 from __future__ import annotations
 
-from collections.abc import Iterator
-from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
-import numpy as np
-
-from livesteer.rank.bindings.binding import Bindings
-from livesteer.rank.commands.side_effects import places_of, restore_cells
-from livesteer.rank.commands.undo import Copies, Originals, copy_cells, differs
+from livesteer.rank.bindings.binding import Bindings, Finish
+from livesteer.rank.commands.side_effects import restore_cells
+from livesteer.rank.commands.undo import Copies, Originals, Overwritten, copy_cells, differs, have_changed
 from livesteer.rank.objects.objects import Fielded
 
 
@@ -32,55 +28,64 @@ def guard_edit(bindings: Bindings, owner: Fielded, field: str, values: Any, rows
 def guard(bindings: Bindings, originals: Originals) -> None:
     """Call it once a command has written, with what it has overwritten."""
     is_watched = False
-    for owner, field in dict.fromkeys([(it.field.owner, it.field.name) for it in originals.writes]):
+    for write in originals.writes:
+        owner, field, _ = write.field
         if field in owner.refilled:
-            bindings.held[owner, field] = partial(_holding, owner, field)
+            bindings.held[owner, field] = partial(_hold, owner, field)
         elif not owner.has_remote:
             is_watched, bindings.watched = True, bindings.watched or Originals()
-            bindings.held[owner, field] = partial(_watching, bindings, owner, field, bindings.watched)
+            bindings.held[owner, field] = partial(_watch, bindings, owner, field, bindings.watched)
     if is_watched:
         bindings.watched.extend(originals)
 
 
-@contextmanager
-def _watching(bindings: Bindings, owner: Fielded, field: str, originals: Originals) -> Iterator[None]:
-    """Learns whether the hook refills the field, unless a regrid has moved its cells."""
-    writes = [it for it in originals.writes if (it.field.owner, it.field.name) == (owner, field)]
-    values = owner.array(field) if originals.stand() else None
-    writes = [it for it in writes if values is not None and _has_rows(values, it.rows)]
-    written = [copy_cells(values, [block for block, _ in it.before]) for it in writes]
-    yield
-    del bindings.held[owner, field]
-    if not (writes and originals.stand()):
-        return
-    values = owner.array(field)
-    if not all([_has_rows(values, it.rows) for it in writes]):
-        return
-    if any([_is_undone(values, it.before, copies) for it, copies in zip(writes, written, strict=True)]):
-        owner.refilled.add(field)
-        for write, copies in zip(writes, written, strict=True):
-            restore_cells(owner.edit(field, write.rows, announced=True), copies)
-        bindings.held[owner, field] = partial(_holding, owner, field)
+def _watch(bindings: Bindings, owner: Fielded, field: str, originals: Originals) -> Finish:
+    """Before the hook. What it returns learns whether the hook has refilled the field, unless a regrid has moved it."""
+    values, written = originals.present_values(owner, field), []
+    for write in originals.writes if values is not None else ():
+        if write.field[:2] == (owner, field) and _has_rows(values, write):
+            written.append((write, copy_cells(values, [block for block, _ in write.before])))
+
+    def finish() -> None:
+        del bindings.held[owner, field]
+        if not written or (values := originals.present_values(owner, field)) is None:
+            return
+        is_undone = False
+        for write, copies in written:
+            if not _has_rows(values, write):
+                return
+            is_undone = is_undone or (have_changed(values, copies) and _is_undone(values, write.before, copies))
+        if is_undone and originals.stand():
+            owner.refilled.add(field)
+            for write, copies in written:
+                restore_cells(owner.edit(field, write.rows, announced=True), copies)
+            bindings.held[owner, field] = partial(_hold, owner, field)
+
+    return finish
 
 
-@contextmanager
-def _holding(owner: Fielded, field: str) -> Iterator[None]:
-    """A regrid ends that, since the rows then mean other cells."""
+def _hold(owner: Fielded, field: str) -> Finish:
+    """Before the hook. What it returns puts the field back, unless the rows mean other cells after a regrid."""
     kept = Originals()
     if not isinstance(values := owner.arrays([field])[field], Exception):
         kept.keep_rows(owner, field, values, None)
-    yield
-    if kept.stand():
-        for _, _, rows, _ in places_of(kept):
-            owner.edit(field, rows, announced=True)
-        kept.put_back_cells()
+
+    def finish() -> None:
+        if kept.stand():
+            for write in kept.writes:
+                owner.edit(field, write.rows, announced=True)
+            kept.put_back_cells()
+
+    return finish
 
 
-def _has_rows(values: Any, rows: np.ndarray) -> bool:
+def _has_rows(values: Any, write: Overwritten) -> bool:
     """The solver may have dropped spare rows, which are in no table."""
-    if rows.max(initial=-1) >= len(values):
+    if write.is_in_table:
+        return True
+    if write.rows.max(initial=-1) >= len(values):
         return False
-    return not isinstance(values, list) or all([values[it] is not None for it in rows.tolist()])
+    return not isinstance(values, list) or all([values[it] is not None for it in write.rows.tolist()])
 
 
 def _is_undone(values: Any, before: Copies, written: Copies) -> bool:
