@@ -284,6 +284,8 @@ static PyTypeObject votes_type = {
 };
 
 int add_ballot_types(PyObject *module) {
+    extern PyTypeObject walk_type;
+    if (PyModule_AddType(module, &walk_type)) return -1;
     if (PyModule_AddType(module, &sums_type) || PyModule_AddType(module, &votes_type)) return -1;
     if (PyModule_AddIntConstant(module, "REST_WORDS", sizeof(RestWords) / sizeof(double))) return -1;
     return PyModule_AddIntConstant(module, "BALLOT_WORDS", sizeof(Words) / sizeof(double));

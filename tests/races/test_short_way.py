@@ -33,14 +33,14 @@ def gathering():
 
 @pytest.mark.parametrize("seed", range(6))
 def test_ranks_that_end_a_step_in_different_ways_stay_alike(basin, gathering, monkeypatch, seed):
-    random, ways, end_plainly = Random(seed), defaultdict(set), Boundary.end_plainly
+    random, ways, walk = Random(seed), defaultdict(set), Boundary.walk
 
-    def note_way(boundary, step, time):
-        effects = end_plainly(boundary, step, time)
-        ways[boundary._attempt, step].add(effects if effects is None else "applied" in effects)
-        return effects
+    def note_way(boundary, propose, last):
+        ended = walk(boundary, propose, last)
+        ways[boundary._attempt, boundary._commands.step].add(ended and "applied" in ended[1])
+        return ended
 
-    monkeypatch.setattr(Boundary, "end_plainly", note_way)
+    monkeypatch.setattr(Boundary, "walk", note_way)
     world, user = basin(seed=seed, toy=SavingAlone, like_mpi=seed % 2 == 0, step_s=[0.002, 0.02, 0.2][seed % 3])
 
     async def send(run):

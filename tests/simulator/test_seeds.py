@@ -150,9 +150,9 @@ def _claim_all(outbox, read=Outbox.read):
 
 
 def _look_but_for_questions(boundary, look=Boundary._look):
-    asked, boundary._situation.due.answers = boundary._situation.due.answers, False
+    asked, boundary.situation.due.answers = boundary.situation.due.answers, False
     look(boundary)
-    boundary._situation.due.answers = asked
+    boundary.situation.due.answers = asked
 
 
 async def _one_by_one(run, questions, **options):

@@ -10,6 +10,7 @@ import sys
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from operator import attrgetter
 from typing import Any, ClassVar, TypeVar
 from weakref import ref
 
@@ -26,7 +27,6 @@ from livesteer.model.spec import Field, ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of_values
 from livesteer.rank.boundary.boundary import Boundary
 from livesteer.rank.collectives.comm import Communicator, Timed, anywhere, least_of, release
-from livesteer.rank.collectives.proposal import Proposal
 from livesteer.rank.commands.commands import NOTHING, Commands
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.objects import geometry
@@ -63,6 +63,8 @@ class Steering:
     _PUBLISHER: ClassVar[type[Publisher]] = Publisher
     _MAY_END_PLAINLY: ClassVar[bool] = True  # False where every step must pass through `_apply` and `publish`.
 
+    step: int = property(attrgetter("_timeline.step"))  # type: ignore[assignment]
+
     def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
         self._comm = comm
         self._source = source
@@ -81,7 +83,8 @@ class Steering:
         self._boundary = Boundary(
             timed, opening, self._writer, self._publisher, self._commands, self._objects, self._shelf
         )
-        self.step = progress.step
+        self._boundary.may_end_plainly = self._MAY_END_PLAINLY
+        self._timeline = self._commands.timeline
         self.attempt = opening.attempt
         self._incarnations = self._commands.incarnations
         # These are the values of parameters objects that have not been declared again yet.
@@ -89,7 +92,6 @@ class Steering:
         self._saved_calls = dict(progress.calls)  # The same for the calls in the queues of requests.
         self._resuming = opening.progress is not None
         self._declared: set[str] = set()  # The names that this rank has declared before the first step.
-        self._time = 0.0
         self._closing_ran = False  # `close` has run commands.
         self._unsaved = opening.unsaved
         self._pid = os.getpid()
@@ -303,39 +305,25 @@ class Steering:
         commands, all that it has acked apply here, and the step is kept for clients. That waits 8 s at most.
         A solver with no reduction leaves out `propose`, and must then pass `last` alike on all ranks.
         """
-        began = clock.now_s()
-        if not (propose is None or callable(propose)):
-            raise UsageError(
-                f"end_step takes a function that works out the value, not a {type(propose).__name__}, since commands "
-                "may change it. If they can't, pass lambda: value"
-            )
-        if propose and self._boundary.looking.has_asked:
-            raise UsageError("steering.looking can't tell what end_step will use; set the layouts in on_access")
-        commands = self._commands
-        self._reach(step, time if type(time) is float else model_time(time), "end_step")
-        proposal = Proposal(propose, self._publisher.bindings.run_hook) if propose else None
-        commands.verdicts.proposal = proposal
-        commands.holds_errors = True
+        boundary = self._boundary
+        if not boundary.reach_as_usual(step, time, propose):
+            self._check_proposing(propose)
+            self._reach(step, time if type(time) is float else model_time(time), "end_step")
         try:
-            if proposal:
-                last = self._boundary.vote_first(self.step, proposal, bool(last), began)
-                may_be_plain = self._MAY_END_PLAINLY and not (last or proposal.least is None or commands.failures.held)
-                value = proposal.value() if may_be_plain else None
-                if may_be_plain and (effects := self._boundary.end_plainly(self.step, self._time)) is not None:
-                    return value, effects
-            else:
-                self._sensor.add_quick(began)
+            if ended := boundary.walk(propose, last):
+                return ended
+            last, proposal = boundary.is_last, self._commands.verdicts.proposal
             effects = self._apply(last)
             if proposal and proposal.least is None:
-                self._boundary.propose_again(proposal)
+                boundary.propose_again(proposal)
         except BaseException:
-            self._boundary.abandon_step()
+            boundary.abandon_step()
             raise
         finally:
-            commands.verdicts.proposal, commands.holds_errors = None, False
-        self.publish(self.step, self._time)
-        if commands.failures.held:
-            commands.raise_held()
+            boundary.leave()
+        self.publish(self.step, boundary.situation.time)
+        if self._commands.failures.held:
+            self._commands.raise_held()
         return proposal and proposal.value(), effects | _LAST if last else effects
 
     def agree(self, value: float) -> float:
@@ -369,8 +357,8 @@ class Steering:
         """Show the objects as they are now, to queries, tracks, records and alarms. Call it once after each `apply`."""
         if step != self.step or not self._begun:
             raise UsageError(f"publish({step}) must follow apply({step})")
-        self._time = time if type(time) is float else model_time(time)
-        self._boundary.publish(self.step, self._time)
+        time = self._boundary.situation.time = time if type(time) is float else model_time(time)
+        self._boundary.publish(self.step, time)
         if self._boundary.is_terminated:
             self._pass_sigterm_on()
 
@@ -424,6 +412,15 @@ class Steering:
         # Other effects stay in the checkpoint, since an attempt that passes this step gets them from its next `apply`.
         return self._commands.take_effects() if self._closing_ran else NOTHING
 
+    def _check_proposing(self, propose: Any) -> None:
+        if not (propose is None or callable(propose)):
+            raise UsageError(
+                f"end_step takes a function that works out the value, not a {type(propose).__name__}, since commands "
+                "may change it. If they can't, pass lambda: value"
+            )
+        if propose and self._boundary.looking.has_asked:
+            raise UsageError("steering.looking can't tell what end_step will use; set the layouts in on_access")
+
     def _reach(self, step: int, time: float | None, call: str, last: bool = False) -> None:
         """Begin a boundary. The checking mode compares `call` and `last` between the ranks."""
         if type(step) is not int:
@@ -436,8 +433,7 @@ class Steering:
             raise UsageError(f"{call} was called in a child of the process that attached; attach after the fork")
         self._commands.reach(step, time)
         self._publisher.bindings.note_solvers_turn()
-        self._time = math.nan if time is None else time
-        self.step = step
+        self._boundary.situation.time = math.nan if time is None else time
 
     def _apply(self, last: bool) -> frozenset[str]:
         boundary, time = self._boundary, self._commands.timeline.time
@@ -467,7 +463,7 @@ class Steering:
         self._commands.move(CLOSE)
         self._publisher.bindings.note_solvers_turn()
         changes = self._commands.changes
-        self._boundary.close(self.step, self._time)
+        self._boundary.close(self.step, self._boundary.situation.time)
         self._closing_ran = self._commands.changes != changes
         self._commands.finish()
         self._publisher.close()

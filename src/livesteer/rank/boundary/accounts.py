@@ -46,7 +46,7 @@ class Accounts:
         self.laps = Laps()
         self.has_budget: Callable[[], bool] = lambda: True  # While it is false, nothing that is spent is owed.
         self.pace = Pace(budget)
-        self._past_s = 0.0  # The earlier periods have taken so long.
+        self.past_s = 0.0  # The earlier periods have taken so long.
         self.due_s = 0.0  # how long the sensor's period is to be
         self.ballot_steps = 1  # Ballots are so many steps apart.
         self.skipped_steps = 0  # So many boundaries follow one that counts a ballot, and have none.
@@ -65,7 +65,7 @@ class Accounts:
     @property
     def now_s(self) -> float:
         """How long the attempt had been stepping at its last timed reduction. It is the same on all ranks."""
-        return self._past_s + self.sensor.elapsed_s
+        return self.past_s + self.sensor.elapsed_s
 
     def note_copy(self) -> None:
         """Gateways repeat their request while the copy is made, and that must not bring a second."""
@@ -110,7 +110,7 @@ class Accounts:
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
-        self._past_s = self.now_s
+        self.past_s = self.now_s
         reading = self.sensor.count_period(votes[4:], in_step, rhythm.skipped_steps > 0)
         actions_s = min(-votes[3], reading.spent.commands)
         reading = reading._replace(admitted_s=-votes[1], actions_s=actions_s, follows_calm=self._was_calm)

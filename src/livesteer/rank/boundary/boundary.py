@@ -3,15 +3,15 @@
 A ballot settles the next boundary's work, alike on all ranks: the last command to apply, the frame to keep and the
 questions to answer (`due.py`). `apply` runs the commands, and `publish` has the presenter show the rest.
 
-`end_step` puts `vote_first` before those two. That runs the commands which an earlier ballot has found on all ranks,
+`end_step` puts `walk` before those two. That runs the commands which an earlier ballot has found on all ranks,
 and then asks the solver for its proposal. So one reduction carries the ballot, the commands' outcomes, and a dt that
 has seen them. Newer commands then run *ahead*, in case all ranks turn out to hold them. That spares them a step's wait.
 They stand only if they have left every rank's proposal as it was, so the dt is right whether or not they do.
 
 Most boundaries have no commands, no declarations to compare and no accounts to show. They only note their step, and
-answer questions or keep a frame if that is due. In `end_step` they go through `end_plainly`, as do those whose commands
-have all passed their vote. Each rank decides that for itself, so it must leave all that the ranks share just as `apply`
-and `publish` would. The other boundaries are *full*. A full one may stand in `apply`, while the run is paused
+answer questions or keep a frame if that is due. In `end_step` they end *plainly*, as do those whose commands have all
+passed their vote. Each rank decides that for itself, so it must leave all that the ranks share just as `apply` and
+`publish` would. The other boundaries are *full*. A full one may stand in `apply`, while the run is paused
 (`pauses.py`). It then votes, applies and shows many times.
 
 Where steps are too short to pay for a ballot each, some boundaries have none. Nor have the *rests* of a cadence
@@ -20,6 +20,9 @@ The rests end early if steps have grown longer, or any rank holds an urgent entr
 
 Which shortcuts a boundary may take is decided by one set of flags (commands/needs.py).
 
+What runs at every step is in the base class, in native/step.c, since Python is slow with cold caches. It calls the
+methods here when there is more to do.
+
 The sensor times every call. Those with nothing to do are timed by the wall clock alone, which is the cheapest.
 """
 
@@ -27,10 +30,12 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import lru_cache
 from math import inf, nan
 from typing import Any
 
 import numpy as np
+from msgspec import Struct
 
 from livesteer import _native
 from livesteer.budget import clock
@@ -45,7 +50,7 @@ from livesteer.model.entries import TRACK, Command
 from livesteer.rank.bindings.binding import Stale
 from livesteer.rank.boundary import parting
 from livesteer.rank.boundary.accounts import Accounts
-from livesteer.rank.boundary.due import Due, Frame, Situation, are_answers_due, decide, is_frame_due, may_meet
+from livesteer.rank.boundary.due import Due, Frame, Situation, decide, is_frame_due, may_meet
 from livesteer.rank.boundary.looking import NOT_ASKED, REFRESHED, Looking
 from livesteer.rank.boundary.presenter import AT_COMMANDS, Presenter
 from livesteer.rank.boundary.voter import Voter
@@ -59,33 +64,41 @@ from livesteer.rank.monitors.catching_up import GIVING_UP, CatchingUp
 from livesteer.rank.monitors.early_checkpoints import Publishing
 from livesteer.rank.monitors.monitors import Duties
 from livesteer.rank.objects.catalogue import Objects
-from livesteer.rank.phase import PUBLISH, PUBLISHED, after
+from livesteer.rank.phase import APPLIED, PUBLISH, PUBLISHED, after
 from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
 
 _NONE, _FRESH, _LASTING = Frame
-# Commands run ahead only in steps of so many seconds or more, up to this number, and while the proposals that they need
-# take no more than this share of the step.
-_AHEAD_FROM_S, _AHEAD_MAX, _AHEAD_SHARE = 0.05, 64, 0.005
 _RESTS_S_MAX = 1.2 * GAP_S_MAX  # Rests that have taken so long end, since steps have grown longer.
-_TIMED_STEPS = 8  # The solver's proposal is timed once in so many steps that have no commands.
-_LOOKING_TIMED_STEPS = 7  # The same for its work when nothing is looking. No solver's regrids keep time with this.
+_LOOKING_TIMED_STEPS = 7  # A solver's work when nothing is looking is timed so often. No regrids keep time with this.
 _UNSTEADY = (
     "end_step's function has proposed two values from one state, so results depend on how often it is called, and a "
     "replay may differ. Have it depend only on the present state"
 )
 
 
-class Boundary:
-    """Its `_situation` holds what is due. The solver's phase is in `Commands`, and what is shown in the `Presenter`."""
+class _Terms(Struct):
+    """The constants that native/step.c uses."""
+
+    applied: int = APPLIED
+    published: int = PUBLISHED
+    nothing: frozenset[str] = NOTHING
+    stopped: float = STOPPED
+    unable: float = UNABLE
+    commands_max: int = COMMANDS_MAX
+    series: int = needs.SERIES
+    bars_a_bare_rest: int = needs.BARS_A_BARE_REST
+    bars_resting_entries: int = needs.BARS_RESTING_ENTRIES
+    bars_ending_plainly: int = needs.BARS_ENDING_PLAINLY
+
+
+class Boundary(_native.Walk):  # type: ignore[name-defined]
+    """Its `situation` holds what is due. The solver's phase is in `Commands`, and what is shown in the `Presenter`."""
 
     __slots__ = (
-        *("_ahead", "_asking_s"),
-        *("_agreed", "_attempt", "_bindings", "_comm", "_commanding", "_commands", "_duties", "_effects", "_first_s"),
-        *("_effects_s", "_is_full", "_ledger", "_may_fall_due", "_objects", "_proposed_words", "_publisher"),
-        *("_reduces", "_rhythm", "_sensor", "_settled", "_situation", "_skips", "_untimed", "_voted", "_voter"),
-        *("_catching_up", "_rests", "_rests_until_s"),
-        *("accounts", "before_paused_frame", "is_terminated", "looking", "presenter"),
+        *("_asked_s", "_attempt", "_bindings", "_catching_up", "_comm", "_commands", "_duties", "_effects"),
+        *("_effects_s", "_ledger", "_objects", "_proposal", "_publisher", "_rhythm", "_sensor", "_untimed", "_voter"),
+        *("accounts", "before_paused_frame", "is_terminated", "looking", "presenter", "situation"),
     )
 
     def __init__(
@@ -121,9 +134,9 @@ class Boundary:
         ask = commands.source.catch_up if comm.rank == 0 else None
         self._catching_up = CatchingUp(opening.attempt, commands.orders, self._duties, ask)
         commands.resumed.duties.clear()
-        self._situation = Situation(Due(self._ledger.applied), may_copy=gateways > 0)
+        self.situation = Situation(Due(self._ledger.applied), may_copy=gateways > 0)
         self.presenter = Presenter(
-            comm, opening, writer, publisher, commands, objects, accounts, voter, self._duties, self._situation
+            comm, opening, writer, publisher, commands, objects, accounts, voter, self._duties, self.situation
         )
         self.looking = Looking(self._bindings.refreshed)
         self.before_paused_frame: Callable[[], object] = bool  # A pause has no other place to update parameters.
@@ -133,12 +146,14 @@ class Boundary:
         self._agreed = False  # True if it has had one since the last `apply`.
         self._voted = False  # True if a ballot has been counted since then.
         self._reduces = False  # True if the last boundary had one.
-        self._proposed_words: int | None = None  # If that was in `end_step`, its proposal had so many words.
+        self._proposed_words = -1  # If that was in `end_step`, its proposal had so many words.
+        self._proposal = Proposal(self._bindings.run_hook)
         self._ahead = 0  # The next may have so many commands that run ahead.
-        self._asking_s = 0.0, 0.0  # The proposal has taken so long here, the last two times that it was timed.
+        self._asked_s = 0.0  # The proposal took so long here when it was last timed.
+        self._asking_s = 0.0  # This is the lesser of that and the time before.
         self._skips = 0  # So many boundaries come before the next with a ballot.
         self._rests = False  # True if the cadence is why the next has none. Entries then wait for that ballot too.
-        self._rests_until_s = 0.0  # Steps have grown longer if rests last beyond this time of the sensor's period.
+        self._rests_from_s = 0.0  # The rests began at this time of the sensor's period.
 
         # These spare most boundaries the work of finding that nothing is due.
         self._may_fall_due = True  # True if a frame or commands may fall due even though no ballot brings news.
@@ -147,31 +162,7 @@ class Boundary:
         self._is_full = True  # True if this boundary has had either, or a checkpoint that `publish` may complete.
         self._first_s = 0.0  # This boundary's commands have taken so long before its reduction.
         self._effects_s = 0.0  # They have made the solver's proposal take so much longer.
-
-    def agree(self, value: float, step: int, riders: list[float] | None = None) -> float:
-        """The solver's reduction, with a ballot if one is due. `riders` are replaced by their minima. Collective."""
-        voter = self._voter
-        sensor = self._sensor
-        self._agreed = True
-        if voter.under_way:
-            voter.finish()
-            self._decide()
-        elif self._skips:
-            return self._agree_without_ballot(value, riders, clock.now_s())
-        voter.cast(value, step, self._commands.habits, self._objects.changed)
-        voter.carrier.reduce(self._untimed, voter.votes, riders)
-        value = voter.count(True)
-        self._voted = True
-        if voter.eventful or self._may_fall_due or self._commanding:
-            self._decide()
-        elif voter.asked:
-            self._situation.now_s = self.accounts.now_s
-            self._situation.due.answers |= are_answers_due(self._situation, self._rhythm)
-        if not self._situation.is_chosen:  # Within `end_step`, the solver can't ask whether anything is looking.
-            self._look()
-        sensor.add_quick(sensor.left_at)
-        sensor.voting_s += sensor.quick_s
-        return value
+        self._bind_parts()
 
     def tell_looking(self) -> bool:
         """The solver's work from here to `apply` is timed. With no `agree` the answer is always yes, for no cause."""
@@ -181,105 +172,31 @@ class Boundary:
         if self._agreed and not was_asked:
             # What a solver adds to the bulk of its step can't be told from that step's own variation.
             is_caused = is_due and looking.work.usual_s < self._rhythm.step_s / 4
-            looking.work.begin(is_caused, not (is_due or self._situation.steps % _LOOKING_TIMED_STEPS))
+            looking.work.begin(is_caused, not (is_due or self.situation.steps % _LOOKING_TIMED_STEPS))
         self._sensor.add_quick(began)
         return is_due
-
-    def vote_first(self, step: int, proposal: Proposal, last: bool, began: float) -> bool:
-        """The part of `end_step` that comes before `apply`. True if any rank has given `last`. Collective."""
-        situation, sensor = self._situation, self._sensor
-        situation.is_chosen = True
-        self._first_s = 0.0
-        if self._is_bare_rest():
-            return self._rest(proposal, last, began)
-        waiting = self._count_waiting() if self._voter.ballot.frontier > self._ledger.applied else 0
-        sensor.add_quick(began)
-        forcing = self._force_early() if self._commanding and self._commands.needs() & needs.SERIES else []
-        votes, is_final = self._run_first() if waiting else ([], True)
-        # The solver is not asked between a command and its handler or reaction. The meeting after those carries it.
-        if not is_final:
-            given = None
-        elif votes or not situation.steps % _TIMED_STEPS:
-            given = self._ask_timed(proposal, bool(votes))
-        else:
-            given = proposal.function()
-        began = clock.now_s()
-        words = proposal.words_of(given) if is_final else [0.0] * (self._proposed_words or 0)
-        self._proposed_words = proposal.width = len(words)
-        may_run_ahead = is_final and self._ahead and not self._rests
-        if may_run_ahead and len(votes) == waiting < COMMANDS_MAX and self._voter.take_in():
-            votes += self._run_ahead(proposal, words)
-        riders = [*words, *votes, *[STOPPED] * (waiting + self._ahead - len(votes)), *forcing, -min(self._asking_s)]
-        sensor.add_quick(began)
-        is_last = self.agree(-float(last), step, riders) < 0
-        self.looking.is_reopened = False
-        proposal.least = riders[: proposal.width] if is_final else None
-        if votes or forcing:
-            self._count_first(proposal, words, riders[proposal.width : -1], bool(forcing))
-        if self._voter.ballot.frontier > situation.due.last:
-            self._choose_failed(riders[proposal.width :][: waiting + self._ahead])
-        gap_s = self._rhythm.step_s * self._rhythm.cadence
-        self._ahead = min(int(_AHEAD_SHARE * gap_s / (1e-9 - riders[-1])), _AHEAD_MAX) if gap_s >= _AHEAD_FROM_S else 0
-        return is_last
-
-    def end_plainly(self, step: int, time: float) -> frozenset[str] | None:
-        """`apply` and `publish` in one, after `vote_first`. Returns the effects, or None if it takes those two calls.
-
-        It serves most steps: those with no monitors and no new declarations, whose commands have all passed their vote.
-        """
-        commands, voter, presenter, sensor = self._commands, self._voter, self.presenter, self._sensor
-        situation, due = self._situation, self._situation.due
-        commanded = self._commanding
-        if self._needs() & needs.BARS_ENDING_PLAINLY or (commanded and not commands.has_passed_up_to(due.last)):
-            return None
-        if presenter.passed_word[0] <= step:
-            presenter.passed_word[0] = step + 1
-        self._count_step()
-        voter.note_publish(step, time)
-        presenter.ordinal += 1
-        commands.phase = PUBLISHED
-        situation.is_chosen = presenter.is_deferring = False
-        effects, settled, self._settled = NOTHING, self._settled, False
-        if commanded or settled:
-            self.accounts.commands_step = step
-            presenter.take_outside_time(COMMANDS if commanded else UPKEEP)
-        if is_showing := commanded or settled or due.answers or due.frame:
-            sensor.add_quick(sensor.left_at)
-            sensor.begin()
-        if commanded:
-            effects = commands.conclude_passed(self._first_s, self._effects_s)
-            voter.note_applied()
-            self._commanding, self._effects_s, self.accounts.is_commanded = False, 0.0, True
-            self._may_fall_due = self._rhythm.regular or self._rhythm.copy_due or voter.ballot.frontier > due.last
-            sensor.end(COMMANDS)
-        if is_showing:
-            presenter.begin()
-            presenter.show(step, time, commanded, settled)
-        self._end_showing()
-        sensor.add_quick(sensor.left_at)
-        return effects
 
     def propose_again(self, proposal: Proposal) -> None:
         """Once the state has changed since the last reduction that carried it. Collective."""
         self._sensor.begin()
         proposal.reduce(self._comm)
         self._commands.add_cost(self._sensor.end(COMMANDS))
-        self._situation.commanded_at = self._situation.steps
+        self.situation.commanded_at = self.situation.steps
 
     def abandon_step(self) -> None:
         """When `end_step` raises. The solver may go on or take a checkpoint, so no write may stay on some ranks."""
-        self._situation.is_chosen = False
+        self.situation.is_chosen = False
         self._commands.take_back()
 
     def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:
         """Collective."""
         presenter = self.presenter
         looking = self.looking
-        situation = self._situation
-        if not last and presenter.passed_word[0] <= step:
-            presenter.passed_word[0] = int(step) + 1
+        situation = self.situation
+        if not last:
+            self._note_passed(step)
         if not situation.is_chosen:
-            self._proposed_words = None
+            self._proposed_words = -1
         presenter.is_deferring = looking.is_reopened and self._keeps_its_word()
         if not self._agreed and self._meets_to_rest() and self._voter.rest_alone():
             self._end_rests()
@@ -405,21 +322,16 @@ class Boundary:
         self.presenter.forget_outside_time()
         self._sensor.start()
 
-    def _needs(self) -> int:
-        """All the flags. Unless `_commanding` is true, the commands have none that calls for `Commands.apply`."""
-        flags = self._commands.needs() if self._commanding else 0
-        if self._voter.compare_due:
-            flags |= needs.COMPARISON
-        if self._duties.busy:
-            flags |= needs.MONITORS
-        if self._publisher.redeclared or self._objects.unshown:
-            flags |= needs.DECLARATIONS
-        if self._is_full:
-            flags |= needs.UNFINISHED
-        return flags
-
-    def _is_bare_rest(self) -> bool:
-        return self._rests and not self._commands.needs() & needs.BARS_A_BARE_REST
+    def _bind_parts(self) -> None:
+        commands, voter = self._commands, self._voter
+        self._bind({
+            "terms": _Terms(), "comm": self._untimed, "seats": lru_cache(16)(np.empty), "proposal": self._proposal,
+            "commands": commands, "timeline": commands.timeline, "verdicts": commands.verdicts,
+            "failures": commands.failures, "ledger": self._ledger, "voter": voter, "ballot": voter.ballot,
+            "sensor": self._sensor, "accounts": self.accounts, "rhythm": self._rhythm, "situation": self.situation,
+            "due": self.situation.due, "looking": self.looking, "presenter": self.presenter, "duties": self._duties,
+            "publisher": self._publisher, "bindings": self._bindings, "objects": self._objects,
+        })  # fmt: skip
 
     def _meets_to_rest(self) -> bool:
         """Whether ranks with no reduction have one at this rest. They can't if they drift, or steps are very short."""
@@ -429,33 +341,30 @@ class Boundary:
     def _end_rests(self) -> None:
         """The last frame may no longer be fresh, and requests have waited enough."""
         self._skips, self._rests = 0, False
-        due = self._situation.due
+        due = self.situation.due
         due.frame = due.frame or (_FRESH if self._rhythm.regular else _NONE)
 
-    def _count_step(self) -> None:
-        if self._skips:
-            self._skips -= 1
-            self.presenter.words[BALLOTS] += 1
-        elif self._voted:
-            self._skips = self.accounts.skipped_steps
-            self._rests_until_s = self._sensor.elapsed_s + _RESTS_S_MAX
-        self._rests = self._skips > 0 and self._rhythm.cadence > 1
-        self._sensor.steps += 1
-        self._situation.steps += 1
-        self._reduces = self._agreed
-        self.looking.is_due = True
-        self._agreed = self._voted = False
+    def _conclude(self, step: int) -> frozenset[str]:
+        """At a plain end that follows commands or a settling of the accounts. Returns the effects."""
+        self.accounts.commands_step = step
+        self.presenter.take_outside_time(COMMANDS if self._commanding else UPKEEP)
+        if not self._commanding:
+            return NOTHING
+        self._sensor.begin()
+        effects = self._commands.conclude_passed(self._first_s, self._effects_s)
+        self._voter.note_applied()
+        self._commanding, self._effects_s, self.accounts.is_commanded = False, 0.0, True
+        self._sensor.end(COMMANDS)
+        return effects
 
-    def _end_showing(self) -> None:
-        if self._voter.persistent_least < inf and self.presenter.plan_persistent():
-            self._situation.due.answers = self._may_fall_due = True
+    def _plan_persistent(self) -> None:
+        if self.presenter.plan_persistent():
+            self.situation.due.answers = self._may_fall_due = True
             if self._agreed:
                 self._look()
-        if self._bindings.bounded:
-            self._bindings.end_bounds()
 
     def _publishing(self) -> Publishing:
-        steps = self._situation.steps
+        steps = self.situation.steps
         if not steps or self._voter.has_published(self._commands.step):
             return Publishing.DONE
         return Publishing.OWED if self.presenter.ordinal == steps - 1 else Publishing.OPEN
@@ -466,51 +375,34 @@ class Boundary:
         if vote != parting.SAVING:
             voter.finish()
         riders = 0
-        if self._proposed_words is not None:
+        if self._proposed_words >= 0:
             riders = self._proposed_words
             if not self._is_bare_rest():
-                riders += self._count_waiting() + self._ahead + (2 if self._commands.needs() & needs.SERIES else 0) + 1
+                riders += self._count_waiting() + self._ahead + (2 if self._commands.needs() & needs.SERIES else 0) + 2
         alone = not (self._reduces or voter.under_way)
         is_short = self._skips > 0 if self._reduces else self._meets_to_rest()
         return voter.part(vote, is_short, alone, riders, value)
 
-    def _count_waiting(self) -> int:
-        """How many words the reduction of `end_step` has for entries."""
-        if self._rests and not self._commands.needs() & needs.BARS_RESTING_ENTRIES:
-            return 0
-        return min(max(self._voter.ballot.frontier - self._ledger.applied, 0), COMMANDS_MAX)
-
-    def _rest(self, proposal: Proposal, last: bool, began: float) -> bool:
-        """All of `vote_first` that a rest needs."""
-        self._sensor.add_quick(began)
-        given = proposal.function()
-        began = clock.now_s()
-        words = proposal.words_of(given)
-        self._proposed_words = proposal.width = len(words)
+    def _agree_without_ballot(self, value: float, riders: list[float] | None) -> float:
+        voter, sensor, began = self._voter, self._sensor, clock.now_s()
         self._agreed = True
-        is_last = self._agree_without_ballot(-float(last), words, began) < 0
-        self.looking.is_reopened = False
-        proposal.least = words
-        return is_last
-
-    def _agree_without_ballot(self, value: float, riders: list[float] | None, began: float) -> float:
-        voter, sensor = self._voter, self._sensor
         is_urgent = self._rests and voter.holds_urgent()
         if self._rhythm.skipped_steps:  # Steps are too short to be timed one by one.
             votes = voter.cast_short(value, began, is_urgent)
             sensor.add_quick(began)
-            voter.short_carrier.reduce(self._untimed, votes, riders)
+            self._reduce(votes, riders)
             began = clock.now_s()
             value, overdue = voter.count_short()
         else:
             voter.rest_words[-1] = -1.0 if is_urgent else 0.0
             voter.cast_rest(value, began)
-            voter.rest_carrier.reduce(self._untimed, voter.rest_votes, riders)
+            self._reduce(voter.rest_votes, riders)
             value = voter.count_rest()
-            began, overdue = sensor.left_at, voter.rest_words[-1] < 0 or sensor.elapsed_s > self._rests_until_s
+            began = sensor.left_at
+            overdue = voter.rest_words[-1] < 0 or sensor.elapsed_s > self._rests_from_s + _RESTS_S_MAX
         if overdue:
             self._end_rests()
-        if not self._situation.is_chosen:
+        if not self.situation.is_chosen:
             self._look()
         sensor.add_quick(began)
         return value
@@ -520,37 +412,25 @@ class Boundary:
         if self._voter.vote_alone(step):
             self._decide()
             return True
-        if self._voter.in_step and is_frame_due(self._situation, self._rhythm):
-            self._situation.due.frame = self._situation.due.frame or _FRESH
+        if self._voter.in_step and is_frame_due(self.situation, self._rhythm):
+            self.situation.due.frame = self.situation.due.frame or _FRESH
         return False
-
-    def _survey(self) -> Situation:
-        situation = self._situation
-        situation.applied = self._ledger.applied
-        situation.frontier = self._voter.ballot.frontier
-        situation.cancelling = situation.unfinished > 1 and self._ledger.holds_cancellation(situation.frontier)
-        situation.firing = self._rhythm.command_steps > 1 and self._ledger.holds_firing(situation.frontier)
-        situation.asked = self._voter.asked
-        if situation.asked:
-            situation.now_s = self.accounts.now_s
-        situation.unframed_commands = self._commands.changes != self.presenter.changes_shown
-        return situation
 
     def _decide(self) -> None:
         """After a ballot."""
-        voter = self._voter
-        rhythm = self._rhythm
+        voter, rhythm, situation, ledger = self._voter, self._rhythm, self.situation, self._ledger
+        frontier = voter.ballot.frontier
         self._voted = True
         if voter.eventful:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
-        situation = self._survey()
-        self._may_fall_due = rhythm.regular or rhythm.copy_due or situation.frontier > situation.applied
-        situation.due = decide(situation, rhythm)
-        self._commanding |= situation.due.last > situation.applied
+        self._may_fall_due = rhythm.regular or rhythm.copy_due or frontier > ledger.applied
+        decide(situation, rhythm, ledger, frontier, self._commands.changes != self.presenter.changes_shown)
+        self._plan_answers()
+        self._commanding |= situation.due.last > ledger.applied
 
     def _look(self) -> None:
-        due = self._situation.due
+        due = self.situation.due
         is_due = due.answers or due.frame is not _NONE or self._duties.looking
         if self._commanding and not is_due:
             is_due = due.last > self._ledger.applied or self._may_use_objects()
@@ -564,12 +444,13 @@ class Boundary:
         with self._sensor.aside(UPKEEP):
             return anywhere(self._comm, self.looking.was_told_no)
 
-    def _ask_timed(self, proposal: Proposal, is_commanded: bool) -> Any:
+    def _ask_timed(self, is_commanded: bool) -> Any:
         """Commands are charged for what they add to the time that the solver usually takes."""
         self._effects.begin(is_commanded, sampled=True)
         began_s = clock.held_s()
-        given = self._bindings.run_solver(proposal.function)
-        self._asking_s = self._asking_s[1], clock.held_s() - began_s
+        given = self._bindings.run_solver(self._proposal.function)
+        before_s, self._asked_s = self._asked_s, clock.held_s() - began_s
+        self._asking_s = min(before_s, self._asked_s)
         self._effects_s = self._sensor.add_effects(*self._effects.end())
         if is_commanded:  # `on_access` has run before the proposal, so may have copied the last step's diagnostics.
             self._bindings.note_change(Stale.VALUES)
@@ -581,23 +462,23 @@ class Boundary:
         self._sensor.end(UPKEEP)
         return votes
 
-    def _run_first(self) -> tuple[list[float], bool]:
-        """Choose the entries of an `end_step`, and run those that come before its reduction.
+    def _run_first(self, votes: list[float]) -> bool:
+        """Choose the entries of an `end_step`, run those that come before its reduction, and add their votes.
 
-        Returns their votes, and False if the last of them has a handler or a reaction.
+        False if the last of them has a handler or a reaction.
         """
-        commands = self._commands
-        situation = self._survey()
+        commands, situation, frontier = self._commands, self.situation, self._voter.ballot.frontier
         self._begin_first()
-        first, situation.due.last = commands.choose(situation.frontier, may_meet(situation, self._rhythm))
-        self._commanding |= situation.due.last > situation.applied
-        return self._end_first(first), not (first and commands.runs_solver(first[-1]))
+        first, situation.due.last = commands.choose(frontier, may_meet(situation, self._rhythm, self._ledger, frontier))
+        self._commanding |= situation.due.last > self._ledger.applied
+        votes += self._end_first(first)
+        return not (first and commands.runs_solver(first[-1]))
 
-    def _run_ahead(self, proposal: Proposal, words: list[float]) -> list[float]:
-        """Returns the votes of entries that this rank holds, and that no ballot has found on all."""
+    def _run_ahead(self, votes: list[float], words: list[float]) -> None:
+        """Add the votes of entries that this rank holds, and that no ballot has found on all."""
         self._begin_first()
         ahead = self._commands.choose_ahead(self._voter.ballot.frontier, self._ahead)
-        return self._end_first(ahead, lambda: proposal.ask() == words)
+        votes += self._end_first(ahead, lambda: self._proposal.ask() == words)
 
     def _begin_first(self) -> None:
         self.presenter.take_outside_time(COMMANDS)
@@ -617,10 +498,9 @@ class Boundary:
         self._first_s += self._sensor.end(COMMANDS)
         return votes
 
-    def _count_first(self, proposal: Proposal, words: list[float], votes: list[float], is_forced: bool) -> None:
+    def _count_first(self, words: list[float], votes: list[float], is_forced: bool) -> None:
         """After the reduction, keep the commands that all ranks have run. This rank has proposed `words`."""
-        tentative = self._commands.tentative
-        due = self._situation.due
+        tentative, proposal, due = self._commands.tentative, self._proposal, self.situation.due
         self._sensor.begin()
         with self._bindings:
             is_whole, is_unchanged = tentative.count(votes, self._voter.ballot.frontier)
@@ -637,10 +517,10 @@ class Boundary:
 
     def _choose_failed(self, votes: list[float]) -> None:
         """An entry that has run ahead and failed runs alone at this same step, now that all ranks hold it."""
-        due, tentative = self._situation.due, self._commands.tentative
+        due, tentative = self.situation.due, self._commands.tentative
         place = due.last - self._ledger.applied
         is_next = place == len(tentative.passed) and votes[place : place + 1] == [UNABLE]
-        if is_next and may_meet(self._survey(), self._rhythm):
+        if is_next and may_meet(self.situation, self._rhythm, self._ledger, self._voter.ballot.frontier):
             tentative.stopped_at = due.last = due.last + 1
             self._commanding = True
 
@@ -650,13 +530,13 @@ class Boundary:
         effects = NOTHING
         was_heading = not self._commands.pauses.has_budget()
         if self._commanding:
-            effects = self._apply_commands(self._ledger.applied if waits else self._situation.due.last)
+            effects = self._apply_commands(self._ledger.applied if waits else self.situation.due.last)
         may_wait = was_heading and not (waits or self._commands.is_ending)
         if may_wait and self._catching_up.is_due(has_arrived=self._commands.pauses.has_budget()):
             effects |= self._wait_for_gateway(step)
         if self._commands.pauses.paused and not waits:
             effects = self._stand(step, nan if time is None else time)
-        if not self._situation.is_chosen:  # The solver now acts on the effects, and may change its objects.
+        if not self.situation.is_chosen:  # The solver now acts on the effects, and may change its objects.
             self._effects.begin(bool(effects), sampled=self._settled)
         return effects
 
@@ -703,7 +583,7 @@ class Boundary:
                     if changed := pauses.paused and voter.ballot.frontier > self._ledger.applied:
                         effects = self._apply_commands(voter.ballot.frontier)
             finally:
-                self._situation.unfinished = 0
+                self.situation.unfinished = 0
                 self._voted = False
                 self._may_fall_due = True
                 self.presenter.end_pause()
@@ -729,11 +609,12 @@ class Boundary:
     def _use_sensor(self, sensor: Sensor) -> None:
         self._sensor = self._comm.sensor = self.presenter.sensor = sensor
         self._voter.use_sensor(sensor)
+        self._bind_parts()
 
     def _apply_commands(self, last: int) -> frozenset[str]:
         commands = self._commands
         presenter = self.presenter
-        situation = self._situation
+        situation = self.situation
         sensor = self._sensor
         is_due = last > self._ledger.applied
         presenter.take_outside_time(COMMANDS if is_due else UPKEEP)
@@ -774,7 +655,7 @@ class Boundary:
         return effects
 
     def _has_commands(self) -> bool:
-        is_due = self._situation.due.last > self._ledger.applied or self._voter.compare_due
+        is_due = self.situation.due.last > self._ledger.applied or self._voter.compare_due
         return is_due or bool(self._commands.needs() & needs.BARS_SKIPPING_COMMANDS)
 
     def _may_use_objects(self) -> bool:

@@ -7,6 +7,7 @@ from enum import IntEnum
 from msgspec import Struct
 
 from livesteer.budget.rhythm import Rhythm
+from livesteer.rank.log.ledger import Ledger
 
 
 class Frame(IntEnum):
@@ -26,59 +27,45 @@ class Due(Struct, gc=False):
 
 
 class Situation(Struct, gc=False):
-    """Where the run stands. The boundary and its presenter keep one up to date, and `decide` only reads it."""
+    """Where the run stands. The boundary and its presenter keep one up to date."""
 
     due: Due
     may_copy: bool  # False if there is no gateway, and so nobody to keep a lasting frame for.
-    applied: int = 0
-    frontier: int = 0  # Every rank holds the entries up to this one.
+    time: float = 0.0  # The solver has given this model time last. It is NaN from an `apply` that was given none.
     is_chosen: bool = False  # True if `end_step` has chosen this boundary's entries, so that new ones wait a step.
     unfinished: int = 0  # The clock has ended so many batches in a row with entries left over.
-    cancelling: bool = False  # True if a waiting entry cancels a schedule.
-    firing: bool = False  # True if one is an alarm's action.
-    asked: bool = False  # True if there are questions that every node holds.
-    unframed_commands: bool = False  # True if commands have run since the last frame.
     # How many boundaries there have been, and had been at the last frame, answers and batch that took a collective.
     steps: int = 0
     framed_at: int = 0
     answered_at: int = 0
     commanded_at: int = 0
-    # The seconds that the ranks have counted together, and had counted at the last answers.
-    now_s: float = 0.0
-    answered_s: float = 0.0
-
-
-def are_answers_due(situation: Situation, rhythm: Rhythm) -> bool:
-    """All of `decide` that is needed while there are only questions."""
-    return situation.steps - situation.answered_at + 1 >= rhythm.fetch_steps or are_answers_late(situation, rhythm)
-
-
-def are_answers_late(situation: Situation, rhythm: Rhythm) -> bool:
-    """The rhythm counts steps, and takes a few periods to follow ones that have grown much longer."""
-    return situation.now_s - situation.answered_s > 2 * rhythm.fetch_steps * rhythm.step_s
+    answered_s: float = 0.0  # The ranks had counted so many seconds together at the last answers.
 
 
 def is_frame_due(situation: Situation, rhythm: Rhythm) -> bool:
     return rhythm.regular and situation.steps - situation.framed_at + 1 >= rhythm.frame_steps
 
 
-def may_meet(situation: Situation, rhythm: Rhythm) -> bool:
-    """Whether the budget lets the next boundary take collectives for entries."""
+def may_meet(situation: Situation, rhythm: Rhythm, ledger: Ledger, frontier: int) -> bool:
+    """Whether the budget lets the next boundary take collectives for the entries up to `frontier`."""
     steps = situation.steps - situation.commanded_at + 1
-    is_backlog = situation.unfinished > 1 and not situation.cancelling  # A single expensive entry holds up no other.
-    is_affordable = steps >= rhythm.command_steps or (situation.firing and not situation.unfinished)
-    return is_affordable and not (is_backlog and steps < rhythm.backlog_steps)
+    if steps < rhythm.command_steps and (situation.unfinished or not ledger.holds_firing(frontier)):
+        return False
+    # A single expensive entry holds up no other.
+    return situation.unfinished <= 1 or steps >= rhythm.backlog_steps or ledger.holds_cancellation(frontier)
 
 
-def decide(situation: Situation, rhythm: Rhythm) -> Due:
+def decide(situation: Situation, rhythm: Rhythm, ledger: Ledger, frontier: int, is_frame_stale: bool) -> None:
+    """Plan the entries and the frame. Every rank holds the entries up to `frontier`. native/step.c plans the answers.
+
+    The last frame `is_frame_stale` if commands have run since.
+    """
     due = situation.due
-    last = due.last if situation.is_chosen else situation.frontier if may_meet(situation, rhythm) else situation.applied
+    if not situation.is_chosen:
+        due.last = frontier if may_meet(situation, rhythm, ledger, frontier) else ledger.applied
     # A command's result is shown at once, since every query waits for a frame that has the confirmed ones.
-    is_commanded = situation.unframed_commands or last > situation.applied
+    is_commanded = is_frame_stale or due.last > ledger.applied
     if rhythm.copy_due:
-        frame = Frame.LASTING if situation.may_copy else due.frame
+        due.frame = Frame.LASTING if situation.may_copy else due.frame
     elif (rhythm.regular and is_commanded) or is_frame_due(situation, rhythm):
-        frame = Frame.FRESH
-    else:
-        frame = due.frame
-    return Due(last, due.answers or (situation.asked and are_answers_due(situation, rhythm)), frame)
+        due.frame = Frame.FRESH

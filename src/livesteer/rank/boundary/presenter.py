@@ -36,6 +36,10 @@ _FIRST_FRAMES = 3  # These frames find everything new and cold, which says nothi
 AT_QUERIES, AT_COMMANDS = 1, 2  # These are values of the word ANSWERING.
 
 
+def _private_words(count: int) -> memoryview:
+    return memoryview(bytearray(8 * count)).cast("q")
+
+
 class Presenter:
     """`keeping` and `answering` are this boundary's work, from `begin` to `show`. The rest is what has been shown."""
 
@@ -77,8 +81,8 @@ class Presenter:
         self._lane = Lane(objects, publisher.bindings, duties)
         self.sensor = accounts.sensor
         self.node: Node | None = None
-        self.words: Any = writer.ints if writer else [0] * (UNTIMED + 1)  # The agent reads these words.
-        self.passed_word: Any = [0]  # This is the board's word PASSED.
+        self.words: Any = writer.ints[:] if writer else _private_words(UNTIMED + 1)  # The agent reads these.
+        self.passed_word: Any = _private_words(1)  # This is the board's word PASSED.
 
         # The solver's work to bring its objects up to date.
         self.is_lazy = False  # True if the solver reads `looking`, so that it binds for the sake of whatever is due.

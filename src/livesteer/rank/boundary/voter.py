@@ -35,7 +35,6 @@ from livesteer.rank.boundary import carry, parting
 from livesteer.rank.boundary.accounts import Accounts
 from livesteer.rank.boundary.ballot import APPLIED_AT, Ballot
 from livesteer.rank.collectives.comm import Communicator, least_of
-from livesteer.rank.collectives.riders import Carrier
 from livesteer.rank.commands.commands import Commands
 from livesteer.rank.commands.urgency import Urgency
 from livesteer.rank.node import Node
@@ -77,8 +76,7 @@ class Voter(Votes):
         *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger"),
         *("_likeness", "_met_at", "_news", "_node", "_noted", "_objects", "_overdue_s", "_relayed_at", "_request"),
         *("_sensor", "_short", "_short_votes", "_start", "_steps_left", "_take_at", "_urgency", "_words", "_writer"),
-        *("ballot", "carrier", "compare_due", "parted", "rest_carrier", "rest_votes", "rest_words", "settled"),
-        *("short_carrier", "under_way", "votes"),
+        *("_room", "ballot", "compare_due", "parted", "rest_votes", "rest_words", "settled", "under_way", "votes"),
     )
 
     published: int  # The newest frame has this serial.
@@ -123,15 +121,13 @@ class Voter(Votes):
         # The votes, and a copy of this rank's last news with no topics.
         news_at = BALLOT_WORDS + 2 * gateways
         self._copy = bytearray(_BALLOT_AT + _BALLOT.size)
-        self.carrier = Carrier(news_at + len(self._copy) // 8 + carry.WORDS_MAX)
-        self.votes = self.carrier.words[: news_at + len(self._copy) // 8]
+        self._room = np.zeros(news_at + len(self._copy) // 8 + carry.WORDS_MAX)
+        self.votes = self._room[: news_at + len(self._copy) // 8]
         self._words: Any = self.votes.data
         self._news: Any = self._words[news_at:].cast("B")
-        self.short_carrier = Carrier(_OVERDUE + 1)
-        self.rest_carrier = Carrier(REST_WORDS + 1)
-        self.rest_votes = self.rest_carrier.words[: REST_WORDS + 1]
+        self.rest_votes = np.zeros(REST_WORDS + 1)
         self.rest_words: Any = self.rest_votes.data
-        self._short_votes = self.short_carrier.words[: _OVERDUE + 1]
+        self._short_votes = np.zeros(_OVERDUE + 1)
         self._short: Any = self._short_votes.data
         self._cast_have = self._batches = -1  # That copy was made with these values.
         self._relayed_at = 0  # So many ballots had been cast at the last relay.
@@ -423,7 +419,7 @@ class Voter(Votes):
             self._writer.floats[STEP_S] = step_s
             self._writer.sharers = self._accounts.sharers
         if (room := carry.room(step_s)) != len(self.ballot.carried):
-            self.votes = self.carrier.words[: len(self._words) + room]
+            self.votes = self._room[: len(self._words) + room]
             self.ballot.carried = self.votes[len(self._words) :]
             self.ballot.carried[:] = inf
 

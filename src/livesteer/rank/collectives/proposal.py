@@ -19,15 +19,15 @@ from livesteer.rank.collectives.comm import Communicator, least_of
 
 
 class Proposal:
-    """For one boundary. `least` holds the reduced words, or None while no reduction has seen the present state."""
+    """`least` holds the reduced words, or None while no reduction has seen the present state."""
 
     __slots__ = ("_is_single", "_run_solver", "function", "is_stale", "least", "width")
 
-    def __init__(self, function: Callable[[], Any], run_solver: Callable[[Callable[[], Any]], Any]) -> None:
+    def __init__(self, run_solver: Callable[[Callable[[], Any]], Any]) -> None:
         self.least: Sequence[float] | None = None
         self.is_stale = True  # This rank's state has changed since the solver was last asked.
         self.width = 0  # The ballot has had so many of its words.
-        self.function = function
+        self.function: Any = None  # There is one inside `end_step`.
         self._run_solver = run_solver
         self._is_single = True
 
