@@ -76,6 +76,7 @@ static void extend(PyObject *list, PyObject *more) {
 
 static void reach(Walk *it, PyObject *step, PyObject *time) {
     HELD before = GET(timeline, time);
+    if (before != Py_None && !IS(timeline, first)) TELL(OWNER(timeline), note_first);
     if (before != Py_None) SET(timeline, time_before, before);
     PUT(timeline, step_before, GET(timeline, step));
     SET(timeline, step, step), SET(timeline, time, time), SET(timeline, untimed_call, FLAG(time == Py_None));
@@ -88,7 +89,7 @@ static bool reach_as_usual(Walk *it, PyObject *step, PyObject *time, PyObject *p
     bool is_usual = it->may_end_plainly && PyLong_CheckExact(step) && PyFloat_CheckExact(time) &&
                     PyCallable_Check(propose) && NUMBER(commands, phase) == NUMBER(terms, published) &&
                     number_of(Py_NewRef(step)) > NUMBER(timeline, step) && !IS(commands, applying) &&
-                    !IS(looking, has_asked) && IS(timeline, first) && getpid() == it->pid;
+                    !IS(looking, has_asked) && getpid() == it->pid;
     if (is_usual) PUT(commands, phase, GET(terms, applied)), reach(it, step, time);
     return is_usual;
 }

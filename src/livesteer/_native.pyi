@@ -248,6 +248,31 @@ class Votes:
     def take_batches(self) -> list[tuple[int, int, int]]:
         """Each gateway's number, and the first and last batch that this boundary answers."""
 
+class Walk:
+    """The base of `rank.boundary.boundary.Boundary`, which describes the attributes and has its other methods."""
+
+    may_end_plainly: bool  # False if every step must pass through `apply` and `publish`.
+    is_last: bool  # After `walk`: True if any rank has given `last`.
+    plain_steps: int  # So many steps have ended within `walk`.
+    def __getattr__(self, name: str) -> Any: ...
+    def __setattr__(self, name: str, value: Any) -> None: ...
+    def _bind(self, owners: dict[str, Any], /) -> None:
+        """Give it the objects that it works on, by name. Call it again if one is replaced."""
+    def reach(self, step: int, time: float | None, /) -> None:
+        """Move the timeline on, and forget what the solver has shown."""
+    def reach_as_usual(self, step: Any, time: Any, propose: Any, /) -> bool:
+        """Begin timing an `end_step`, and `reach` its step if the call can't be wrong. If not, nothing else changes."""
+    def walk(self, propose: Callable[[], Any] | None, last: bool, /) -> tuple[Any, frozenset[str]] | None:
+        """Run the first commands, and reduce. Returns `end_step`'s result, or None if it takes `apply`. Collective."""
+    def leave(self) -> None:
+        """Call it after `walk` and any `apply`, whether or not they have raised."""
+    def agree(self, value: float, step: int, /) -> float:
+        """The solver's reduction, with a ballot if one is due. Collective."""
+    def _reduce(self, votes: np.ndarray, riders: list[float] | None, /) -> None:
+        """Replace both with their minima, in one reduction. Collective."""
+    def _count_waiting(self) -> int:
+        """How many words the reduction of `end_step` has for entries that all ranks hold."""
+
 UNTIL_DROPPED: int  # as the last frame that names a buffer
 SMALL_BYTES: int  # The memory of a buffer up to this size doesn't matter.
 

@@ -431,9 +431,8 @@ class Steering:
             raise UsageError(f"{call} was called inside a command")
         if os.getpid() != self._pid and self._is_in_a_fork():
             raise UsageError(f"{call} was called in a child of the process that attached; attach after the fork")
-        self._commands.reach(step, time)
-        self._publisher.bindings.note_solvers_turn()
-        self._boundary.situation.time = math.nan if time is None else time
+        self._commands.reach(step)
+        self._boundary.reach(step, time)
 
     def _apply(self, last: bool) -> frozenset[str]:
         boundary, time = self._boundary, self._commands.timeline.time

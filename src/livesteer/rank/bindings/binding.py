@@ -160,6 +160,8 @@ class Keeper(Protocol):
 class Bindings:
     """What the bindings of one rank's objects share. Inside `with bindings:`, each is asked once for each change."""
 
+    __slots__ = ("__dict__", "__weakref__", "bounded")  # native/step.c uses these in place.
+
     def __init__(self) -> None:
         self.answers: dict[Binding, Any] = {}
         self.writable: set[Binding] = set()  # Those whose answers have passed `check_writable`.

@@ -33,6 +33,8 @@ _LANE_TURN_S = 3.0
 class Accounts:
     """They are settled once a period, by votes that ride in a ballot."""
 
+    __slots__ = ("__dict__", "__weakref__", "past_s", "skipped_steps")  # native/step.c uses these in place.
+
     WIDTH = 4 + Sensor.WIDTH
 
     def __init__(self, budget: float, sensor: Sensor, publisher: Publisher) -> None:

@@ -92,7 +92,7 @@ class _Terms(Struct):
     bars_ending_plainly: int = needs.BARS_ENDING_PLAINLY
 
 
-class Boundary(_native.Walk):  # type: ignore[name-defined]
+class Boundary(_native.Walk):
     """Its `situation` holds what is due. The solver's phase is in `Commands`, and what is shown in the `Presenter`."""
 
     __slots__ = (

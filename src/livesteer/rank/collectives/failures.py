@@ -18,6 +18,8 @@ logger = logging.getLogger(__name__)
 
 
 class Failures:
+    __slots__ = ("__dict__", "__weakref__", "held")  # native/step.c uses these in place.
+
     def __init__(self, comm: Communicator) -> None:
         self.held: BaseException | None = None
         self.spoiled = ""  # Why this rank's state may lack a write that the log has.

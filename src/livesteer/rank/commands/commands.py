@@ -88,7 +88,6 @@ from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.log.payloads import Payloads
 from livesteer.rank.log.repeats import FINAL, Repeats
 from livesteer.rank.phase import (
-    APPLIED,
     APPLY,
     CLOSED,
     FINISHED,
@@ -114,6 +113,9 @@ _NO_ROOM = "other tracks, records and alarms have left the budget no room for it
 
 class Commands:
     """The state that commands have left in force, the entries yet to apply, and the `phase` of the solver's calls."""
+
+    # native/step.c uses these in place.
+    __slots__ = ("__dict__", "__weakref__", "applying", "habits", "holds_errors", "phase")
 
     def __init__(
         self,
@@ -286,12 +288,11 @@ class Commands:
     def move(self, move: Move) -> None:
         self.phase = after(self.phase, move, self.timeline.step)
 
-    def reach(self, step: int, time: float | None) -> None:
-        """Call it at every boundary, first."""
-        self.phase = APPLIED if self.phase is PUBLISHED else after(self.phase, APPLY, self.timeline.step)
+    def reach(self, step: int) -> None:
+        """Call it first at a boundary. One that follows a published step need only set the phase."""
+        self.move(APPLY)
         if self._reactions.effects and self.timeline.step == self.resumed.step:
             self._repeated_at = step
-        self.timeline.reach(step, time)
 
     def update_objects(self) -> None:
         """Have the solver set its tables, unless that would come between a command and its reaction."""

@@ -1,7 +1,7 @@
 """What a boundary must see to, as one set of flags, and which of them each shortcut can handle.
 
-`Commands.needs` and `Boundary._needs` are the only places that raise them. A shortcut is taken only if every flag that
-is raised is on its list. So a new duty takes the full way until somebody adds its flag to a list.
+`Commands.needs` is the only place that raises them. A shortcut is taken only if every flag that is raised is on its
+list. So a new duty takes the full way until somebody adds its flag to a list.
 
 The flags are plain integers, since a set of them is tested at most steps, and an `IntFlag` takes 15 times as long.
 """
@@ -18,15 +18,11 @@ REACTING_SERIES = 1 << 5  # One of those has a reaction.
 PAUSE = 1 << 6  # The run is to pause, or is a branch on the way to its end.
 FIRST_CHECKS = 1 << 7  # The attempt has yet to be compared with the log's past, which takes collectives.
 REFUSAL = 1 << 8  # The attempt can't go on, and the next `apply` raises.
-COMPARISON = 1 << 9  # Some rank has declarations that the ranks have not compared.
-MONITORS = 1 << 10  # Tracks, records or alarms are in force.
 # Ranks may differ in these, so no choice of a collective depends on them.
-EFFECTS = 1 << 11  # The solver has yet to be given some.
-RECEIPTS = 1 << 12  # The agent has yet to be given some.
-DELETIONS = 1 << 13  # The run's folder has yet to hear of some.
-DECLARATIONS = 1 << 14  # This rank has some that it has not listed for its agent.
-UNFINISHED = 1 << 15  # The last boundary has had a checkpoint, or has not been published.
-_OWN = EFFECTS | RECEIPTS | DELETIONS | DECLARATIONS | UNFINISHED
+EFFECTS = 1 << 9  # The solver has yet to be given some.
+RECEIPTS = 1 << 10  # The agent has yet to be given some.
+DELETIONS = 1 << 11  # The run's folder has yet to hear of some.
+_OWN = EFFECTS | RECEIPTS | DELETIONS
 
 
 def _all_but(handled: int) -> int:
@@ -46,5 +42,5 @@ BARS_RUNNING_AHEAD = BARS_RUNNING_FIRST | REPEATS
 BARS_STALE_OBJECTS = _all_but(_OWN | SCHEDULES | SERIES | REFUSAL)
 # With no entry due, the next boundary needn't call `Commands.apply`.
 BARS_SKIPPING_COMMANDS = _all_but(DELETIONS)
-# `end_plainly` does the work of `apply` and `publish`.
+# native/step.c does the work of `apply` and `publish`. Monitors, new declarations and a checkpoint bar that too.
 BARS_ENDING_PLAINLY = _all_but(0)

@@ -8,6 +8,10 @@ from livesteer.rank.commands.schedules import Moment
 
 
 class Timeline:
+    """native/step.c moves it on at each boundary."""
+
+    __slots__ = ("_least", "_times", "first", "step", "step_before", "time", "time_before", "untimed_call")
+
     def __init__(self, comm: Communicator, step: int, time: float | None) -> None:
         self.step = self.step_before = step
         self.time = time  # It is None until the solver has given this boundary's time.
@@ -25,14 +29,8 @@ class Timeline:
     def before(self) -> Moment:
         return Moment(self.step_before, self.time_before)
 
-    def reach(self, step: int, time: float | None) -> None:
-        if self.time is not None:
-            self.time_before = self.time
-            self.first = self.first or Moment(self.step, self.time)
-        self.step_before = self.step
-        self.step = step
-        self.time = time
-        self.untimed_call = time is None
+    def note_first(self) -> None:
+        self.first = Moment(self.step, self.time)
 
     def compare(self, next_time: float) -> None:
         """Collective. Afterwards the ranks agree on whether this time has come, though their times may still differ."""

@@ -61,6 +61,8 @@ def refusal(cause: Cause, error: str) -> Result:
 class Verdicts:
     """Every method that takes or gives an outcome is collective."""
 
+    __slots__ = ("__dict__", "__weakref__", "proposal")  # native/step.c uses these in place.
+
     def __init__(self, comm: Communicator, failures: Failures) -> None:
         self.proposal: Proposal | None = None  # There is one inside `end_step`.
         self.more_follow = False  # True if the batch will go on after the command that is running.

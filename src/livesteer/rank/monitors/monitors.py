@@ -31,6 +31,8 @@ logger = logging.getLogger(__name__)
 class Duties:
     """Runs the tracks, records and alarms at each step, and makes the newest yield if they pass the budget."""
 
+    __slots__ = ("__dict__", "__weakref__", "busy")  # native/step.c uses these in place.
+
     def __init__(
         self,
         orders: Monitors,

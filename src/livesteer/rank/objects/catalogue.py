@@ -26,6 +26,8 @@ _WATCHED_STEPS = 1000  # The first watch ends once no mesh has changed for so ma
 class Objects:
     """`own` is by name. `changed` calls for a comparison, which the ranks make after their next ballot."""
 
+    __slots__ = ("__dict__", "__weakref__", "audited", "changed", "unshown")  # native/step.c uses these in place.
+
     def __init__(self, rank: int) -> None:
         self.own: dict[str, Steerable] = {}
         self.by_query_key: dict[str, Steerable] = {}
