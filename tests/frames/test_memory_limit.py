@@ -3,9 +3,11 @@
 import errno
 import os
 import random
+import shutil
 import sys
 import threading
 from contextlib import suppress
+from functools import partial
 from unittest.mock import MagicMock
 
 import numpy as np
@@ -13,6 +15,7 @@ import pytest
 
 from livesteer import Unavailable
 from livesteer.agent.bulk.blob_file import BlobFile
+from livesteer.agent.frames import NodeFrames
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
 from livesteer.frames import room
@@ -86,14 +89,37 @@ def test_with_room_for_one_frame_the_newest_is_kept_and_with_none_the_cause_is_n
     assert not scene.frames.problem()
 
 
-@pytest.mark.xfail(strict=True, raises=FrameLost, reason="bug 1962: a frame can name only shared memory")
+def closed_with_no_room(job, folder):
+    scene, spill = Scene(folder, cells=512), Spill(folder / "node", folder, "run")
+    early = field(scene.advance(), "level")
+    job.used, level = LIMIT, scene.water["level"]
+    scene.publisher.close(partial(spill.keep_last, 1, 0))
+    level[...] = 7
+    return scene, spill, early
+
+
 def test_closing_with_no_room_for_a_copy_keeps_a_lent_field(job, tmp_path):
-    scene = Scene(tmp_path, cells=512)
-    scene.advance()
-    job.used = LIMIT
-    scene.publisher.close()
-    frame = scene.frames.frame(1, scene.serial)
-    assert frame and (field(frame, "level") == 1).all() and frame.intact()
+    scene, spill, early = closed_with_no_room(job, tmp_path)
+    spill.tidy()
+    (next_agents := NodeFrames(tmp_path / "node")).scan()
+    for frames in (scene.frames, next_agents):
+        frame = frames.frame(1, scene.serial).apart()
+        assert (field(frame, "level") == 1).all() and frame.intact()
+    assert (early == 1).all() and any(spill.disk.iterdir())
+    scene.frames.outlive(2)
+    scene.frames.scan()
+    spill.tidy()
+    assert not any(spill.disk.iterdir())
+
+
+@pytest.mark.parametrize("disk", ["full", "cleared"])
+def test_a_lent_field_that_the_disk_lacks_too_is_lost_and_never_wrong(job, tmp_path, monkeypatch, disk):
+    if disk == "full":
+        monkeypatch.setattr("livesteer.tracks.spill.FREE_BYTES_MIN", 1 << 62)
+    scene, spill, _ = closed_with_no_room(job, tmp_path)
+    shutil.rmtree(spill.disk, ignore_errors=True)
+    with pytest.raises(FrameLost):
+        field(scene.frames.frame(1, scene.serial).apart(), "level")
 
 
 def test_frames_give_way_to_a_solver_that_grows_and_to_a_request_that_waits(job, tmp_path):

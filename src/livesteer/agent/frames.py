@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import count
 from pathlib import Path
 from time import monotonic
@@ -13,7 +13,7 @@ from typing import Any
 from livesteer.agent.pieces import Holders, RankFrames, read_pieces
 from livesteer.frames import control
 from livesteer.frames.fence import fence
-from livesteer.frames.folder import other_release, version_in
+from livesteer.frames.folder import LAST_PREFIX, last_copy, other_release, version_in
 from livesteer.frames.head import Ref
 from livesteer.frames.reader import FrameLost, RankFrame, RankReader, Reads, words_of
 from livesteer.model import bits, cover
@@ -287,8 +287,11 @@ class NodeFrames:
 
     def _adopt(self, attempt: int, rank: int, path: Path) -> None:
         if attempt < self.attempt:
+            for link in self._folder.glob(f"{LAST_PREFIX}{attempt}-{rank}-*"):
+                link.unlink(missing_ok=True)
             return path.unlink()
-        self.readers = sorted([*self.readers, RankReader(path, rank)], key=lambda reader: reader.rank)
+        added = RankReader(path, rank, partial(last_copy, self._folder, attempt, rank))
+        self.readers = sorted([*self.readers, added], key=lambda reader: reader.rank)
         self.ranks = bits.pack(bits.of(reader.rank for reader in self.readers))
         self._words = words_of(self.readers)
         self._last = None

@@ -20,6 +20,7 @@ from livesteer.model.release import VERSION, Release
 AGENTS_SOCKET = "timers"  # there from an agent's start until it ends in good order
 AGENTS_LOCK = "agent.lock"  # held for as long as an agent lives
 FINAL_PREFIX = "final-"  # of a rank's share of such a map
+LAST_PREFIX, ON_DISK = "last-", -1  # of a `last_copy`, and its slot's offset
 UNSAVED = "unsaved"  # An agent leaves this for the next, if the folder holds results that the gateways lack.
 LOCAL_PREFIX = "livesteer-local-"  # of the folder that a local run keeps its nodes' folders in
 NEWCOMER = b"+"  # on the doorbell, from a rank that the agent has yet to find; native/fast_path.c repeats it
@@ -85,6 +86,11 @@ def _restore(parent: Path) -> None:
         parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     if is_local and parent.lstat().st_uid != os.geteuid():
         raise PermissionError(f"{parent} belongs to another user")
+
+
+def last_copy(folder: Path, attempt: int, rank: int, slot: int) -> Path:
+    """The link to a lent array that closing has had to copy to the disk. A link takes no page."""
+    return folder / f"{LAST_PREFIX}{attempt}-{rank}-{slot}"
 
 
 def version_in(path: Path, part: str) -> str:

@@ -19,7 +19,7 @@ import errno
 import math
 import os
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from mmap import PAGESIZE
 from pathlib import Path
@@ -46,6 +46,7 @@ from livesteer.frames.control import (
     span_of,
 )
 from livesteer.frames.fence import full_fence
+from livesteer.frames.folder import ON_DISK
 
 PINNED_MAX = 10  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
 _IDLE_S_MIN = 1.0  # It doubles whenever a large buffer has to get its pages back.
@@ -59,6 +60,8 @@ _RECORDS_MAX = 32
 _PINNED_RECORDS_MAX = 2 * _RECORDS_MAX  # of one size, beside PINNED_MAX, since a single frame may need that many
 _UNMAPPED = memoryview(b"")
 _Found = TypeVar("_Found")
+
+ToDisk = Callable[[int, memoryview], bool]  # It is given a slot and its bytes, and says whether it has saved them.
 
 
 class Buffer(Slot):
@@ -170,17 +173,21 @@ class Pool(Lender):
             return False
         return True
 
-    def leave_to_frames(self, old: Buffer) -> None:
+    def leave_to_frames(self, old: Buffer, to_disk: ToDisk | None = None) -> None:
         """Move the slot that frames name to a copy of a lent array, so that the solver may write to the array.
 
-        The array keeps its pages, under another slot. With no room for the copy, the frames lose the array.
+        The array keeps its pages, under another slot. With no room for the copy, the frames lose the array, unless it
+        goes `to_disk`. That is only for closing, since the slot can't be used again.
         """
         array, loans, control = old.lent, self._loans, self._control
         size = loans[2 * old.slot + 1]
         try:
             new = self._take_forerunner(old, size) or self._take(size, old.span)
         except OSError:
-            return self.withdraw(old)
+            if not (to_disk and to_disk(old.slot, old.memory[:size])):
+                return self.withdraw(old)
+            control.offsets[old.slot] = ON_DISK
+            return full_fence()
         copying.copy(np.frombuffer(new.memory, np.uint8, size), np.frombuffer(old.memory, np.uint8, size))
         full_fence()
         places = [(it.offset, it.memory, it.committed, control.pages[it.slot]) for it in (old, new)]
@@ -193,11 +200,11 @@ class Pool(Lender):
         old.forerunner, new.forerunner = None, (old, old.generation)
         self.drop(old)
 
-    def close(self) -> None:
+    def close(self, to_disk: ToDisk | None = None) -> None:
         """Call it as the run ends. Agents go on serving the last frames, which no later write must reach."""
         with self:
             for buffer in [it for it in self.lent.values() if it.first]:
-                self.leave_to_frames(buffer)
+                self.leave_to_frames(buffer, to_disk)
 
     def withdraw(self, *buffers: Buffer) -> None:
         """Let their owner write to these buffers. The frames that name them lose them."""

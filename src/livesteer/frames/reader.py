@@ -12,7 +12,7 @@ import mmap
 import os
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import lru_cache
 from itertools import starmap
@@ -25,9 +25,10 @@ from msgspec import Struct
 
 from livesteer._native import checksum
 from livesteer.frames import edits, head
-from livesteer.frames.arena import Arena, attach_file, private_memory
+from livesteer.frames.arena import attach_file, private_memory
 from livesteer.frames.control import FRAME_RING, FRAME_ROW, UNTIMED, Control, span_of
 from livesteer.frames.fence import fence, full_fence
+from livesteer.frames.folder import ON_DISK
 from livesteer.frames.head import INLINE, Block, Form, Head, Ref
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Packed, Rows, Storage
@@ -93,11 +94,12 @@ class RankFrame(Struct, eq=False, gc=False):
 class RankReader:
     """Maps one rank's shared memory, and caches the arrays and tables that its frames name."""
 
-    def __init__(self, path: Path, rank: int) -> None:
-        self.rank = rank
+    def __init__(self, path: Path, rank: int, copy_of: Callable[[int], Path] | None = None) -> None:
+        """`copy_of` gives the file of a slot that is `ON_DISK`."""
+        self.rank, self._copy_of = rank, copy_of
         fd = self.fd = os.open(path, os.O_RDWR)
         weakref.finalize(self, os.close, fd)
-        self.control, self._arena = Control(fd), Arena(fd, writable=False)
+        self.control = Control(fd)
         self.ints, self.floats = self.control.ints, self.control.floats
         self.generations, self._ring, self._serials = self.control.generations, self.control.ring, self.control.serials
         self.editions = self.control.editions
@@ -158,7 +160,7 @@ class RankReader:
             with self._mapping:
                 offset = self.offsets[slot]
                 for memory in self._memories.setdefault(slot, []):
-                    attach_file(memory, self.fd, offset)
+                    self._attach(memory, slot, offset)
                 self._mapped_at[slot] = offset
         return offset
 
@@ -239,9 +241,22 @@ class RankReader:
         memories = self._memories[slot]
         if not memories or len(memories[-1]) < size:
             with self._mapping:
-                memories.append(self._arena.map(self._mapped_at[slot], max(size + size // 2, span_of(0))))
+                size = max(size + size // 2, span_of(0))
+                memory = private_memory(size + -size % mmap.PAGESIZE, writable=False)
+                self._attach(memory, slot, self._mapped_at[slot])
+                memories.append(memory)
                 memories.sort(key=len)
         return memories[-1]
+
+    def _attach(self, memory: memoryview, slot: int, offset: int) -> None:
+        if offset != ON_DISK:
+            return attach_file(memory, self.fd, offset)
+        assert self._copy_of
+        try:
+            with self._copy_of(slot).open("rb", buffering=0) as file:
+                attach_file(memory, file.fileno(), 0)
+        except OSError:
+            raise FrameLost from None
 
     def _copy_contents(self, given: head.ContentsIndex) -> Contents:
         """Private copies, so that nothing can change a table between its check and its use."""

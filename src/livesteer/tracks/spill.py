@@ -2,6 +2,8 @@
 
     runs/RUN_ID/waiting/NODE_FOLDER/    maps and large arrays, named as in shared memory, and records (agent/spool.py)
 
+A rank that closes with no room to copy a lent array puts that here too, until its frames are gone.
+
 A sound run never touches it, so a shared disk that hangs holds up no agent: a mark in shared memory says when to look.
 """
 
@@ -15,6 +17,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from livesteer.frames.folder import LAST_PREFIX, last_copy
 from livesteer.log.disk import sync_folder
 
 FOLDER = "waiting"
@@ -41,6 +44,9 @@ class Spill:
 
     def tidy(self) -> None:
         """Leave the mark only if the disk holds anything. Writers mark afterwards, so no file is left without one."""
+        for path in self.disk.glob(f"{LAST_PREFIX}*"):
+            if not (self.memory / path.name).is_symlink():  # Its frame is gone.
+                path.unlink(missing_ok=True)
         if self._is_empty():
             (self.memory / _MARK).unlink(missing_ok=True)
         if not self._is_empty():
@@ -63,6 +69,16 @@ class Spill:
                 folder.mkdir(0o700)
                 sync_folder(folder.parent)
         return path
+
+    def keep_last(self, attempt: int, rank: int, slot: int, data: memoryview) -> bool:
+        """Save a lent array of a rank's last frames. False if there is no room here either."""
+        link = last_copy(self.memory, attempt, rank, slot)
+        try:
+            link.symlink_to(self.disk / link.name)
+            self.write(link.name, [data], data.nbytes)
+        except OSError:
+            return False
+        return True
 
     def write(self, name: str | Path, pieces: Iterable[Any], size: int) -> None:
         """The file is whole and durable, or it is not there."""

@@ -16,7 +16,7 @@ from msgspec import Raw, msgpack
 from livesteer._native import UNTIL_DROPPED
 from livesteer.budget.sensor import QUICK_S_MAX
 from livesteer.frames.head import Block, ContentsIndex, Head, Share
-from livesteer.frames.pool import Buffer
+from livesteer.frames.pool import Buffer, ToDisk
 from livesteer.frames.room import NoRoom
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
@@ -174,9 +174,9 @@ class Publisher:
             with self._pool:
                 self._showings.pop(key).close()
 
-    def close(self) -> None:
+    def close(self, to_disk: ToDisk | None = None) -> None:
         if self._pool:
-            self._pool.close()
+            self._pool.close(to_disk)
         self._writer = self._pool = self._editor = None
         self._showings.clear()
 
