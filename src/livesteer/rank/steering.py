@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from livesteer import _native
 from livesteer.budget import clock
 from livesteer.frames.folder import sweep
+from livesteer.frames.pool import ToDisk
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
 from livesteer.model.errors import UsageError
@@ -38,6 +39,7 @@ from livesteer.rank.objects.unstructured import Unstructured
 from livesteer.rank.phase import CLOSE, CLOSED, END, GO_ON
 from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
+from livesteer.tracks.spill import Spill
 
 logger = logging.getLogger(__name__)
 _LAST = frozenset(["last"])
@@ -70,6 +72,10 @@ class Steering:
         self._source = source
         self._writer = self._open_writer(opening, node)
         self._publisher = self._PUBLISHER(self._writer)
+        self._to_disk: ToDisk | None = None
+        if self._writer and source.lookout and opening.cluster:
+            spill = Spill(self._writer.folder.path, source.lookout.folder, opening.cluster.run_id)
+            self._to_disk = partial(spill.keep_last, opening.attempt, comm.rank)
         self._objects = Objects(comm.rank)
         timed = Timed(comm)
         self._sensor = timed.sensor
@@ -465,7 +471,7 @@ class Steering:
         self._boundary.close(self.step, self._boundary.situation.time)
         self._closing_ran = self._commands.changes != changes
         self._commands.finish()
-        self._publisher.close()
+        self._publisher.close(self._to_disk)
         if self._writer:
             self._writer.close()
         if meets:  # mpiexec may kill the other ranks as soon as one has died.
