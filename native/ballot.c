@@ -2,6 +2,7 @@
  *
  * Votes are combined by minimum, so a greatest value is voted as its negative. rank/boundary/lane.py explains the gateways'.
  */
+#include "ledger.h"
 #include "sums.h"
 
 #define OFFERS 3
@@ -51,21 +52,24 @@ typedef struct {
 } Gateway;
 
 /* What `watch` is given, before each gateway's `newest`. */
-enum { WORDS, REST, OFFERED, VOTING, BALLOTS, STAGED, SHOWN, CALLS, WARY, PLACES, PLACE, VOTED, WATCHED };
+enum { WORDS, REST, OFFERED, VOTING, BALLOTS, STAGED, SHOWN, HAVE, HELD_ANYWHERE, FORKED, CALLS, WARY, PLACES, PLACE, VOTED, WATCHED };
 
 typedef struct {
     PyObject ob_base;
     Sums *sensor;
+    Frontier *ballot;
     PyObject *views;
     void *at[WATCHED];
     long marks, gateways;
     Gateway *gateway;
-    long long published, reductions, have, calls, shown;
+    long long published, reductions, calls, shown;
     double shown_step, proved, due_s, persistent, persistent_least;
-    char stirred, assigned, called, cramped, eventful, asked;
+    char assigned, called, cramped, eventful, settled, asked;
 } Votes;
 
 #define WORD(name) (*(volatile int64_t *)it->at[name])
+#define HELD_UP_TO (((Held *)it->ballot->ledger)->have)
+#define HAS_NEWS_OF_ENTRIES (*(double *)PyMemoryView_GET_BUFFER(it->ballot->words)->buf < 0)
 
 INLINE Range only(double value) { return (Range){value, -value}; }
 INLINE bool differs(Range range) { return range.least != -range.most; }
@@ -78,8 +82,8 @@ static int tell(Votes *it, PyObject *method, PyObject *argument) {
 }
 
 static PyObject *watch(Votes *it, PyObject *args) {
-    PyObject *sensor, *views;
-    if (!PyArg_ParseTuple(args, "O!O!", &sums_type, &sensor, &PyTuple_Type, &views)) return NULL;
+    PyObject *sensor, *ballot, *views;
+    if (!PyArg_ParseTuple(args, "O!O!O!", &sums_type, &sensor, &frontier_type, &ballot, &PyTuple_Type, &views)) return NULL;
     long gateways = PyTuple_GET_SIZE(views) - WATCHED;
     if (gateways < 0 || (it->gateway && gateways != it->gateways)) return malformed(), NULL;
     for (long at = 0; at < WATCHED + gateways; at++) {
@@ -99,6 +103,7 @@ static PyObject *watch(Votes *it, PyObject *args) {
     }
     it->gateways = gateways, it->marks = PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(views, VOTED))->len / 8;
     Py_XSETREF(it->sensor, (Sums *)Py_NewRef(sensor));
+    Py_XSETREF(it->ballot, (Frontier *)Py_NewRef(ballot));
     Py_XSETREF(it->views, Py_NewRef(views));
     Py_RETURN_NONE;
 }
@@ -128,13 +133,19 @@ static void count_batches(Votes *it, const Range *votes, double now) {
     }
 }
 
+static PyObject *take_in(Votes *it, PyObject *unused) {
+    if (!it->views) return malformed(), NULL;
+    if (WORD(STAGED) > HELD_UP_TO && tell(it, NAME("_take_staged"), NULL)) return NULL;
+    return PyBool_FromLong(HELD_UP_TO > it->ballot->frontier);
+}
+
 static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
     if (given != 4 || !it->views) return malformed(), NULL;
     double value = PyFloat_AsDouble(args[0]), now, times[TIMES];
     if (PyErr_Occurred()) return NULL;
     double place = PyFloat_AsDouble(args[1]) * HABITS + PyLong_AsLong(args[2]);
     if (PyErr_Occurred() || sums_now(it->sensor, &now)) return NULL;
-    if (WORD(STAGED) > it->have && tell(it, NAME("_take_staged"), NULL)) return NULL;
+    if (WORD(STAGED) > HELD_UP_TO && tell(it, NAME("_take_staged"), NULL)) return NULL;
     if (sums_cast(it->sensor, now, times)) return NULL;
     Words *words = it->at[WORDS];
     WORD(VOTING) = 1;
@@ -142,11 +153,14 @@ static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
     words->value = isnan(value) ? -INFINITY : value; /* a minimum over NaN depends on the order of the ranks */
     words->place = only(place);
     words->shown = only(it->shown);
-    words->news = -(it->stirred || it->assigned || it->called || args[3] == Py_True);
+    words->news = -(it->assigned || it->called || args[3] == Py_True);
     memcpy(words->offers, it->at[OFFERED], sizeof words->offers);
     words->kept = it->cramped ? 0 : it->published;
     words->persistent = it->persistent;
     for (int at = 0; at < TIMES; at++) words->times[at] = -times[at];
+    TELL(it->ballot, cast);
+    if (FAILED) return NULL;
+    if (HAS_NEWS_OF_ENTRIES) WORD(HAVE) = HELD_UP_TO;
     if (words->news && tell(it, NAME("_cast_news"), NULL)) return NULL;
     words->call = -(WORD(CALLS) != it->calls || sums_has_waited_long(it->sensor));
     cast_batches(it, words->batches, now);
@@ -169,7 +183,12 @@ static PyObject *count(Votes *it, PyObject *in_step) {
         sensor->lead_s = fmax(times[BUSY] - sensor->busy_s - doubt_s, 0) / DELAYS_IN_REACH;
     }
     it->persistent_least = words->persistent;
-    if ((it->eventful = words->news < 0) && tell(it, NAME("_count_news"), in_step)) return NULL;
+    bool has_entries = HAS_NEWS_OF_ENTRIES, is_lacking = has_entries && truth_of(ASK(it->ballot, count));
+    it->eventful = has_entries || words->news < 0, it->settled = false;
+    if (words->news < 0) TELL(it, _count_news, in_step);
+    if (is_lacking) TELL(it, _relay);
+    if (FAILED) return NULL;
+    if (has_entries) WORD(HELD_ANYWHERE) = it->ballot->highest, WORD(FORKED) = it->ballot->forked;
     it->called |= words->call < 0 || sums_is_due(sensor, it->due_s);
     if (words->kept > it->proved) {
         it->proved = words->kept;
@@ -243,12 +262,14 @@ static PyObject *take_batches(Votes *it, PyObject *unused) {
 
 static int traverse(Votes *it, visitproc visit, void *arg) {
     Py_VISIT(it->sensor);
+    Py_VISIT(it->ballot);
     return 0;
 }
 
 static void release(Votes *it) {
     PyObject_GC_UnTrack(it);
     Py_XDECREF(it->sensor);
+    Py_XDECREF(it->ballot);
     Py_XDECREF(it->views);
     PyMem_Free(it->gateway);
     Py_TYPE(it)->tp_free(it);
@@ -257,7 +278,7 @@ static void release(Votes *it) {
 static PyMethodDef methods[] = {
     METHOD(cast, METH_FASTCALL),  METHOD(close_batches, METH_NOARGS), METHOD(count, METH_O),
     METHOD(note_publish, METH_FASTCALL), METHOD(take_batches, METH_NOARGS),  METHOD(watch, METH_VARARGS),
-    METHOD(cast_rest, METH_FASTCALL), METHOD(count_rest, METH_NOARGS), {NULL},
+    METHOD(cast_rest, METH_FASTCALL), METHOD(count_rest, METH_NOARGS), METHOD(take_in, METH_NOARGS), {NULL},
 };
 
 #define OWN(name, type) {"_" #name, type, offsetof(Votes, name)}
@@ -265,9 +286,9 @@ static PyMethodDef methods[] = {
 
 /* clang-format off */
 static PyMemberDef members[] = {
-    OPEN(published, T_LONGLONG), OWN(reductions, T_LONGLONG), OWN(have, T_LONGLONG), OWN(calls, T_LONGLONG),
+    OPEN(published, T_LONGLONG), OWN(reductions, T_LONGLONG), OWN(calls, T_LONGLONG),
     OWN(shown_step, T_DOUBLE), OWN(proved, T_DOUBLE), OWN(due_s, T_DOUBLE),
-    OPEN(persistent, T_DOUBLE), OPEN(persistent_least, T_DOUBLE), OPEN(stirred, T_BOOL), OWN(called, T_BOOL),
+    OPEN(persistent, T_DOUBLE), OPEN(persistent_least, T_DOUBLE), OPEN(settled, T_BOOL), OWN(called, T_BOOL),
     OPEN(assigned, T_BOOL), OPEN(cramped, T_BOOL), OPEN(eventful, T_BOOL), OPEN(asked, T_BOOL), {NULL},
 };
 /* clang-format on */
@@ -285,7 +306,8 @@ static PyTypeObject votes_type = {
 
 int add_ballot_types(PyObject *module) {
     extern PyTypeObject walk_type;
-    if (PyModule_AddType(module, &walk_type)) return -1;
+    if (PyModule_AddType(module, &walk_type) || PyModule_AddType(module, &held_type)) return -1;
+    if (PyModule_AddType(module, &frontier_type) || PyModule_AddIntConstant(module, "ENTRY_WORDS", frontier_words)) return -1;
     if (PyModule_AddType(module, &sums_type) || PyModule_AddType(module, &votes_type)) return -1;
     if (PyModule_AddIntConstant(module, "REST_WORDS", sizeof(RestWords) / sizeof(double))) return -1;
     return PyModule_AddIntConstant(module, "BALLOT_WORDS", sizeof(Words) / sizeof(double));

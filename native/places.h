@@ -2,10 +2,9 @@
  *
  * With cold caches, looking an attribute up by name costs as much in C as in Python. So each one that is a slot is
  * found once, and is then used in place. Any other is looked up every time, which is only slower.
- *
- * Errors are sticky: once one is set, nothing here calls Python or writes anything. So a function need test `FAILED`
- * only before it changes state of its own. A parameter named `value` is a reference that the function releases.
  */
+#include "calls.h"
+
 #define AS_OWNER(name) OWNER_##name,
 #define AS_NAME(name) #name,
 #define AS_PLACE(owner, name) owner##_##name,
@@ -19,23 +18,9 @@ typedef struct {
     PyObject *owner, *name; /* The owner is borrowed. */
 } Attribute;
 
-#define FAILED (PyErr_Occurred() != NULL)
-#define HELD __attribute__((cleanup(drop))) PyObject * /* a reference that ends with its block */
-INLINE void drop(PyObject **held) { Py_XDECREF(*held); }
-
 static PyObject *get_at(const Attribute *place) {
     if (place->type == T_OBJECT_EX && *(PyObject **)place->at) return Py_NewRef(*(PyObject **)place->at);
     return FAILED ? NULL : PyObject_GetAttr(place->owner, place->name);
-}
-
-static double number_of(PyObject *value) {
-    HELD held = value;
-    return !value || FAILED ? 0 : PyLong_Check(value) ? PyLong_AsDouble(value) : PyFloat_AsDouble(value);
-}
-
-static bool truth_of(PyObject *value) {
-    HELD held = value;
-    return value && !FAILED && PyObject_IsTrue(value) > 0;
 }
 
 static double number_at(const Attribute *place) {
@@ -75,8 +60,3 @@ static void find_places(Attribute *places, PyObject **owners, PyObject *owners_b
 #define IS(owner, name) truth_at(it->places + owner##_##name)
 #define PUT(owner, name, value) put_at(it->places + owner##_##name, value)
 #define SET(owner, name, object) PUT(owner, name, Py_XNewRef(object))
-#define FLAG(truth) ((truth) ? Py_True : Py_False)
-/* These call a method. Arguments are borrowed. */
-#define ASK(object, name, ...) ({ PyObject *given_[] = {(PyObject *)(object), __VA_ARGS__}; \
-    FAILED ? NULL : PyObject_VectorcallMethod(NAME(#name), given_, sizeof given_ / sizeof *given_, NULL); })
-#define TELL(...) Py_XDECREF(ASK(__VA_ARGS__))

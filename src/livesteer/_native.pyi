@@ -1,9 +1,12 @@
 """The hot spots, compiled from native/. Grids and tables are opaque. `views.formats` packs questions."""
 
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
+
+from livesteer.model.entries import Entry
 
 _Buffer = bytes | bytearray | memoryview | np.ndarray
 _Floats = tuple[float, ...]
@@ -179,12 +182,6 @@ def sweep(
 ) -> tuple[float, float]:
     """Reads (0), sets (1) or adds to (2) the floats that `cut` has found. A read gives their range, or NaNs."""
 
-def load_entries(words: np.ndarray, entries: Sequence[Any], first: int, barred: bytes, /) -> None:
-    """See rank/boundary/carry.py. It stops at a body that has the `barred` bytes."""
-
-def unload_entries(words: np.ndarray, wanted: bool, /) -> list[tuple[bytes, float]]:
-    """Each body with its short hash, if they are wanted. It leaves the words infinite."""
-
 def without_traps(function: Callable[..., Any], args: tuple[Any, ...], /) -> Any:
     """Calls a function while floating-point errors raise no signal. The solver's flags are left as they were."""
 
@@ -222,20 +219,49 @@ class Sums:
 REST_WORDS: int
 BALLOT_WORDS: int  # that `Votes` casts, before two for each gateway
 
+class Held:
+    """The base of rank/log/ledger.py's `Ledger`."""
+
+    applied: int
+    have: int
+    batches: int
+    pending: deque[Entry]
+    applied_hash: bytes
+    def take(self, entries: Iterable[Entry], /) -> bool:
+        """Hold the entries that continue the chain. False if one doesn't, or its large arrays aren't here."""
+    def advance(self) -> Entry:
+        """Count the first pending entry as applied."""
+
+ENTRY_WORDS: int
+
+class Frontier:
+    """The base of rank/boundary/ballot.py's `Ballot`."""
+
+    frontier: int
+    highest: int
+    forked: bool
+    words: memoryview
+    carried: memoryview
+    def cast(self) -> None: ...
+    def count(self) -> bool:
+        """Move the frontier. True if all ranks must now call `relay`."""
+
 class Votes:
     """The base of `rank.voter.Voter`, which describes the attributes and has the methods that this calls."""
 
     published: int
     persistent: float
     persistent_least: float
-    stirred: bool
+    settled: bool
     assigned: bool
     cramped: bool
     eventful: bool
     asked: bool
     def __getattr__(self, name: str) -> Any: ...
     def __setattr__(self, name: str, value: Any) -> None: ...
-    def watch(self, sensor: Sums, views: tuple[Any, ...], /) -> None: ...
+    def watch(self, sensor: Sums, ballot: Frontier, views: tuple[Any, ...], /) -> None: ...
+    def take_in(self) -> bool:
+        """Take the entries that the agent has staged. True if this rank then holds any beyond the frontier."""
     def cast(self, value: float, step: int, habits: int, declared: bool, /) -> None:
         """Fill in the votes, for the caller to reduce in place and then `count`. It times itself."""
     def count(self, in_step: bool, /) -> float:

@@ -10,8 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from livesteer.model.entries import Entry, chain, genesis, may_be_urgent
-from livesteer.rank.boundary import carry
-from livesteer.rank.boundary.ballot import Ballot
+from livesteer.rank.boundary.ballot import CARRIED_WORDS_MAX, Ballot
 from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.ledger import Ledger, may_have_blobs
 from livesteer.wire import codec
@@ -35,21 +34,22 @@ def vote(logs, room):
     ballots = [Ballot(ledger, Alone()) for ledger in ledgers]
     for ledger, ballot, log in zip(ledgers, ballots, logs, strict=True):
         assert ledger.take(log)
-        ballot.carried = np.full(room, inf)
-    votes = np.minimum.reduce([ballot.cast() for ballot in ballots]).tolist()
+        ballot.carried = np.full(room, inf).data
+        ballot.cast()
+    votes = np.minimum.reduce([ballot.words for ballot in ballots])
     carried = np.minimum.reduce([ballot.carried for ballot in ballots])
     assert not np.isnan(carried).any()
     for ballot in ballots:
-        ballot.carried[:] = carried
-        ballot.count(votes)
-        assert (ballot.carried == inf).all() and ballot.frontier == ballots[0].frontier
+        ballot.words, ballot.carried = votes.data, carried.copy().data
+        ballot.count()
+        assert ballot.carried.tolist() == [inf] * room and ballot.frontier == ballots[0].frontier
     return [list(ledger.pending)[: ballots[0].frontier] for ledger in ledgers]
 
 
 @given(BODIES, st.integers(0, 6))
 def test_what_one_rank_holds_all_apply_whatever_its_bytes(bodies, held):
     log = chained(bodies)
-    assert vote([[], log[:held], log], carry.WORDS_MAX) == [log] * 3
+    assert vote([[], log[:held], log], CARRIED_WORDS_MAX) == [log] * 3
 
 
 @given(BODIES, BODIES, BODIES, st.integers(0, 70), st.booleans())
@@ -71,8 +71,8 @@ def test_ranks_with_different_entries_never_apply_them(common, one, other, room,
 )
 def test_a_large_entry_or_one_with_arrays_ends_what_is_carried(misfit):
     log = chained([b"small", misfit, b"small"])
-    assert vote([[], log], carry.WORDS_MAX) == [log[:1]] * 2
-    assert vote([log, log], carry.WORDS_MAX) == [log] * 2
+    assert vote([[], log], CARRIED_WORDS_MAX) == [log[:1]] * 2
+    assert vote([log, log], CARRIED_WORDS_MAX) == [log] * 2
 
 
 @pytest.mark.parametrize("step_s", [0.025, 0.4])

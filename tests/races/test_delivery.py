@@ -39,9 +39,12 @@ def frontiers(holdings, forked_at=0):
     for haves in holdings:
         for ledger, log, have in zip(ledgers, logs, haves, strict=True):
             ledger.take(log[:have])
-        votes = np.minimum(*[ballot.cast() for ballot in ballots]).tolist()
         for ballot in ballots:
-            ballot.count(votes)
+            ballot.cast()
+        votes = np.minimum(*[ballot.words for ballot in ballots])
+        for ballot in ballots:
+            ballot.words = votes.copy().data
+            ballot.count()
         assert ballots[0].frontier == ballots[1].frontier
         found.append(ballots[0].frontier)
     return found

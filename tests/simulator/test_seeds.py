@@ -12,6 +12,7 @@ from collections import Counter
 from random import Random
 from unittest.mock import ANY
 
+import numpy as np
 import pytest
 
 from livesteer import aio
@@ -166,11 +167,11 @@ PLANTED = {
     ),
     "a gap is not named": ((Flights, "_finish_in_part", _finish_as_whole), {"wrong answer"}),
     "ranks apply what they hold": (
-        _then(Ballot, "count", lambda it, _: setattr(it, "frontier", it._ledger.have)),
+        _then(Ballot, "count", lambda it: setattr(it, "frontier", it._ledger.have)),
         {"ranks differ", "collectives", "checkpoint", "exception"},
     ),
     "the ballot has no hash": (
-        (Ballot, "cast", lambda it, cast=Ballot.cast: [*cast(it)[:2], *[0] * (it.WIDTH - 2)]),
+        _then(Ballot, "cast", lambda it: np.asarray(it.words)[3:].fill(0)),
         {"ranks differ", "collectives", "checkpoint"},
     ),
     "the log takes any number": ((Draft, "_last_seq", _forget_client), {"repeated", "order"}),

@@ -3,106 +3,52 @@
 The frontier is the highest index that every rank is known to hold with the same hash. It moves when all ranks
 hold the same last entry. Ranks vote at different moments, though, so under a steady stream they rarely do. The
 ballot therefore also compares hashes at the lowest and the highest index of the ballot before, and at a few rungs
-above that. A few small entries also ride in the ballot itself (carry.py), so one rank that holds them is enough.
+above that. A few small entries also ride in the ballot itself (native/carry.c), so one rank that holds them is enough.
 If a rank still lacks entries that another held a ballot ago, its agent is probably silent, and the holder relays them
 over the simulation's communicator, with their large arrays (array_relay.py).
 
 The ballot also compares how far the ranks have applied, so that nothing else has to be right for them to stay alike.
 
 Only combined values steer any branch that leads to a collective, so all ranks take the same one.
+
+`cast` and `count` run at most steps, so they are in native/ledger.c.
 """
 
 from __future__ import annotations
 
-import math
-from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 
+from livesteer._native import ENTRY_WORDS, Frontier
 from livesteer.model.entries import Entry
 from livesteer.model.errors import UsageError
-from livesteer.rank.boundary import carry
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.log.ledger import Ledger
 from livesteer.wire import codec
 
 RELAY_BYTES_MAX = 128 * 1024
-APPLIED_AT = 2  # This word and the next say how far the ranks have applied.
-_RANKS_MAX = 1 << 20
-_PATIENCE_MAX = 256
-_RUNGS = (0, 1, 2, 3, 4, 5, 6, 8, 12, 32, 256)
-_ABSTAIN = [math.inf] * (8 + 2 * len(_RUNGS))
+CARRIED_WORDS_MAX = 256
+_ROOM = ((0.1, CARRIED_WORDS_MAX), (0.01, 64))  # from a step's seconds; a built-in write takes about 30 words
 _decode_entries = codec.decoder(list[Entry]).decode
 
 
-class Ballot:
-    WIDTH = len(_ABSTAIN)
+def room_to_carry(step_s: float) -> int:
+    """The words that every ballot has for entries. Where steps are short, the next boundary comes soon enough."""
+    return next((words for from_s, words in _ROOM if step_s >= from_s), 0)
 
+
+class Ballot(Frontier):
     def __init__(self, ledger: Ledger, comm: Communicator) -> None:
-        self._ledger = ledger
-        self._comm = comm
+        self._ledger: Ledger = ledger
+        self._comm, self._rank = comm, comm.rank
         self.frontier = self.highest = self._lowest = ledger.have
         self.forked = False
+        self.words = np.zeros(ENTRY_WORDS).data  # `cast` writes these, and `count` reads their minima.
         # These further words of the reduction are infinite, except between `cast` and `count`.
-        self.carried = np.zeros(0)
-        self._holder = 0
-        self._behind = self._relays = 0
-
-    def cast(self) -> list[float]:
-        ledger = self._ledger
-        have = ledger.have
-        applied = ledger.applied
-        votes = _ABSTAIN.copy()
-        votes[:4] = have, -(have * _RANKS_MAX + self._comm.rank), applied, -applied
-        compared = [have]
-        at = 4
-        if have > self.frontier:
-            compared += self._rungs_up_to(have)
-            carry.write(self.carried, ledger, self.frontier)
-        for index in compared:
-            votes[at] = there = ledger.short_hash_at(index)
-            votes[at + 1] = -there
-            at += 2
-        return votes
-
-    def count(self, votes: Sequence[float]) -> bool:
-        """Move the frontier. True if all ranks must now call `relay`."""
-        if votes[2] != -votes[3]:
-            raise UsageError(
-                f"some ranks have applied {votes[2]:.0f} commands and others {-votes[3]:.0f}; "
-                "call agree, apply and react alike on all of them"
-            )
-        lowest = int(votes[0])
-        highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
-        entries = carry.take(self.carried, self._ledger, self.frontier, lowest < highest)
-        if lowest > self.frontier:
-            agreed = lowest
-            at = 4
-            if lowest < highest:
-                rungs = self._rungs_up_to(lowest)
-                agreed = rungs[-1]
-                at = 4 + 2 * len(rungs)
-            if votes[at] != -votes[at + 1]:
-                self.forked = True
-                self._ledger.forget_after(self.frontier)
-                self.highest = self._lowest = self.frontier
-                return False
-            self.frontier = agreed
-        if entries:
-            self._ledger.take(entries)
-            self.frontier = max(self.frontier, entries[-1].index)
-            lowest = max(lowest, entries[-1].index)
-        if lowest > self._lowest:
-            self._relays = 0
-        self._behind = self._behind + 1 if lowest < self.highest else 0
-        self._lowest = lowest
-        self.highest = highest
-        # A relay that didn't help, because a rank lacks a blob or has no room, is tried ever more rarely.
-        return lowest < highest and self._behind >= min(1 << self._relays, _PATIENCE_MAX)
-
-    def _rungs_up_to(self, index: int) -> list[int]:
-        return [self._lowest, *[self.highest + rung for rung in _RUNGS[: bisect_right(_RUNGS, index - self.highest)]]]
+        self.carried = np.zeros(0).data
+        self._holder = self._behind = self._relays = 0
+        self._cast_have = -1  # The first ballot has news.
 
     def relay(self, pass_arrays: Callable[[Entry, int, int], bool]) -> None:
         """`pass_arrays` is `Payloads.pass_on`."""
@@ -115,3 +61,14 @@ class Ballot:
             self._ledger.take(entries)
         self._behind = 0
         self._relays = 0 if is_moving else min(self._relays + 1, 8)
+
+    def _note_fork(self) -> None:
+        self.forked = True
+        self._ledger.forget_after(self.frontier)
+        self.highest = self._lowest = self.frontier
+
+    def _refuse(self, least: float, most: float) -> None:
+        raise UsageError(
+            f"some ranks have applied {least:.0f} commands and others {most:.0f}; "
+            "call agree, apply and react alike on all of them"
+        )

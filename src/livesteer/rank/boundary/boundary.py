@@ -352,7 +352,6 @@ class Boundary(_native.Walk):
             return NOTHING
         self._sensor.begin()
         effects = self._commands.conclude_passed(self._first_s, self._effects_s)
-        self._voter.note_applied()
         self._commanding, self._effects_s, self.accounts.is_commanded = False, 0.0, True
         self._sensor.end(COMMANDS)
         return effects
@@ -633,11 +632,8 @@ class Boundary(_native.Walk):
         if self._attempt:
             commands.pace = self.accounts.pace
         presenter.words[ANSWERING] = AT_COMMANDS
-        try:
-            with self._bindings:
-                effects = commands.apply(last, self._rhythm.batches.length_s(self.accounts.controller.allowance))
-        finally:
-            self._voter.follow_ledger()
+        with self._bindings:
+            effects = commands.apply(last, self._rhythm.batches.length_s(self.accounts.controller.allowance))
         self._duties.follow()
         presenter.words[ANSWERING] = AT_COMMANDS * bool(effects)
         if is_due and not has_ridden:
@@ -674,7 +670,6 @@ class Boundary(_native.Walk):
         self._sensor.begin()
         if news := self._commands.publish(time):
             self._commanding = self._has_commands()
-            self._voter.follow_ledger()
             presenter.forget_outside_time()
             self._sensor.end(COMMANDS)
         if self._publisher.redeclared:

@@ -1,9 +1,9 @@
 """One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
 
 Every reduction has the same words, but most steps have nothing to decide, and a rank's caches are cold by then. So only
-the first few words are written and read at every step, natively. One of them says whether any rank has news: of
-commands, of declarations, of parameters, or that the accounts are due. With no news the other words are alike on all
-ranks, so a reduction leaves them fit to be cast again.
+the first few words are written and read at every step, natively. So are those about entries (ballot.py). One
+word says whether any rank has other news: of declarations, of parameters, or that the accounts are due. With none, the
+other words are alike on all ranks, so a reduction leaves them fit to be cast again.
 
 A solver with no reduction of its own has ballots too. While ranks hardly wait for them, each is one blocking reduction.
 Otherwise the rhythm gives them a span: one is cast at a boundary and counted that many steps later, so it makes a rank
@@ -20,7 +20,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer._native import BALLOT_WORDS, REST_WORDS, Votes
+from livesteer._native import BALLOT_WORDS, ENTRY_WORDS, REST_WORDS, Votes
 from livesteer.budget import clock
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S
 from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
@@ -31,9 +31,9 @@ from livesteer.frames.outbox import PLACE
 from livesteer.frames.writer import OFFERS, FrameWriter
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
-from livesteer.rank.boundary import carry, parting
+from livesteer.rank.boundary import parting
 from livesteer.rank.boundary.accounts import Accounts
-from livesteer.rank.boundary.ballot import APPLIED_AT, Ballot
+from livesteer.rank.boundary.ballot import CARRIED_WORDS_MAX, Ballot, room_to_carry
 from livesteer.rank.collectives.comm import Communicator, least_of
 from livesteer.rank.commands.commands import Commands
 from livesteer.rank.commands.urgency import Urgency
@@ -49,14 +49,12 @@ _FIRST, _LAST = 3, 4  # These hold the step, with the habits that the ranks must
 _OFFERS = slice(8, 8 + OFFERS)
 _OVERDUE = 3  # This is the last word of a short reduction. A rest's has the same as its last: the rests are to end.
 
-_TOPICS = struct.Struct("2d")  # The news begins with whether it is of commands, and of declarations.
+_DECLARED = struct.Struct("d")  # The news begins with whether it is of declarations.
 _ACCOUNTS = struct.Struct(f"{Accounts.WIDTH}d")
 _LIKENESS = struct.Struct(f"{Likeness.WIDTH}d")  # It is voted with the accounts, and after an assignment.
-_BALLOT = struct.Struct(f"{Ballot.WIDTH}d")
-_APPLIED = struct.Struct("2d")
-_ACCOUNTS_AT = _TOPICS.size
+_ACCOUNTS_AT = _DECLARED.size
 _LIKENESS_AT = _ACCOUNTS_AT + _ACCOUNTS.size
-_BALLOT_AT = _LIKENESS_AT + _LIKENESS.size
+_NO_NEWS = bytes(_LIKENESS_AT + _LIKENESS.size)
 
 _HABITS = 65536.0  # It is a float, so that a step that is a NumPy integer can't overflow.
 _TAKE_AGAIN_S = 0.04
@@ -73,15 +71,15 @@ class Voter(Votes):
     """native/ballot.c casts and counts the words of every step, and calls the methods here when there is news."""
 
     __slots__ = (
-        *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger"),
+        *("_accounts", "_comm", "_commands", "_gateways", "_ledger"),
         *("_likeness", "_met_at", "_news", "_node", "_noted", "_objects", "_overdue_s", "_relayed_at", "_request"),
         *("_sensor", "_short", "_short_votes", "_start", "_steps_left", "_take_at", "_urgency", "_words", "_writer"),
-        *("_room", "ballot", "compare_due", "parted", "rest_votes", "rest_words", "settled", "under_way", "votes"),
+        *("_room", "ballot", "compare_due", "parted", "rest_votes", "rest_words", "under_way", "votes"),
     )
 
     published: int  # The newest frame has this serial.
     cramped: bool  # True if this rank could not keep that frame.
-    stirred: bool  # True if this rank has news of commands.
+    settled: bool  # True if the last ballot has settled the accounts.
     assigned: bool  # True if the solver has given a parameter another value since the last ballot.
     eventful: bool  # True if the last ballot had news.
     asked: bool  # True if the next boundary has questions to answer.
@@ -113,23 +111,22 @@ class Voter(Votes):
         self._shown_step = -1
 
         # What the last ballot has found.
-        self.settled = False  # True if the last ballot has settled the accounts.
         self.compare_due = False  # True if some rank has declarations that the ranks have not compared.
         self._called = True
         self.parted = False  # True once the ranks have compared how they end.
 
-        # The votes, and a copy of this rank's last news with no topics.
+        # The votes.
         news_at = BALLOT_WORDS + 2 * gateways
-        self._copy = bytearray(_BALLOT_AT + _BALLOT.size)
-        self._room = np.zeros(news_at + len(self._copy) // 8 + carry.WORDS_MAX)
-        self.votes = self._room[: news_at + len(self._copy) // 8]
+        entries_at = news_at + len(_NO_NEWS) // 8
+        self._room = np.zeros(entries_at + ENTRY_WORDS + CARRIED_WORDS_MAX)
+        self.votes = self._room[: entries_at + ENTRY_WORDS]
         self._words: Any = self.votes.data
-        self._news: Any = self._words[news_at:].cast("B")
+        self._news: Any = self._words[news_at:entries_at].cast("B")
+        self.ballot.words = self._words[entries_at:]
         self.rest_votes = np.zeros(REST_WORDS + 1)
         self.rest_words: Any = self.rest_votes.data
         self._short_votes = np.zeros(_OVERDUE + 1)
         self._short: Any = self._short_votes.data
-        self._cast_have = self._batches = -1  # That copy was made with these values.
         self._relayed_at = 0  # So many ballots had been cast at the last relay.
         self._take_at = 0.0
         self._overdue_s = FRESH_S
@@ -140,46 +137,28 @@ class Voter(Votes):
         self._request: Any = None
         self._met_at = 0.0
         self._steps_left = 0  # So many steps remain until the next ballot is counted.
-        self.follow_ledger()
         self.follow_node(None)
-
-    def follow_ledger(self) -> None:
-        """Call it whenever entries may have been taken in or applied."""
-        ledger = self._ledger
-        self._have = have = ledger.have
-        self.stirred = have > self.ballot.frontier or have != self._cast_have or ledger.batches != self._batches
-
-    def note_applied(self) -> None:
-        """For entries that a ballot has applied on all ranks. No further one need have news just to compare that."""
-        _APPLIED.pack_into(self._copy, _BALLOT_AT + 8 * APPLIED_AT, self._ledger.applied, -self._ledger.applied)
-        self._news[:] = self._copy
 
     def follow_node(self, node: Node | None) -> None:
         """Call it whenever the rank may have moved to other files. Private words stand in for any that it lacks."""
         self._node = node
         writer = self._writer
         spare = np.zeros(2 + OFFERS, np.int64).data
-        own: list[Any] = [spare[2:], spare, spare[1:], spare[2:], np.zeros(2).data]
+        own: list[Any] = [spare[2:], spare, spare[1:], spare[2:], np.zeros(2).data, *[spare[1:]] * 3]
         shared: list[Any] = [spare[2:]] * (5 + self._gateways)
         if writer:
             own = [memoryview(writer.offers), writer.ints[VOTING:], writer.ints[BALLOTS:], writer.mailbox.ints[STAGED:]]
-            own.append(writer.floats[SHOWN:])
+            own += [writer.floats[SHOWN:], *[writer.ints[it:] for it in (HAVE, HELD_ANYWHERE, FORKED)]]
         if node:
             shared = [node.ints[CALLS:], node.ints[WARY:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
             shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
-        self.watch(self._sensor, (self._words, self.rest_votes.data, *own, *shared))
-
-    def take_in(self) -> bool:
-        """Take the entries that the agent has staged. True if this rank then holds any beyond the frontier."""
-        if self._writer and self._writer.mailbox.ints[STAGED] > self._have:
-            self._take_staged()
-        return self._ledger.have > self.ballot.frontier
+        self.watch(self._sensor, self.ballot, (self._words, self.rest_votes.data, *own, *shared))
 
     def holds_urgent(self) -> bool:
         """At a rest: whether this rank has an entry that must not wait for the next ballot."""
         if not self._writer or self._writer.mailbox.ints[URGENT] <= self._ledger.applied:
             return False
-        if self._writer.mailbox.ints[URGENT] > self._have:
+        if self._writer.mailbox.ints[URGENT] > self._ledger.have:
             self.take_in()
         return self._urgency.is_any(2 * self._accounts.ballot_steps + 2)  # One ballot finds it, and the next runs it.
 
@@ -341,14 +320,6 @@ class Voter(Votes):
         self.cast(0.0, step, self._commands.habits, self._objects.changed)
 
     def _cast_news(self) -> None:
-        ledger = self._ledger
-        if commanded := self.stirred:
-            self._cast_have = ledger.have
-            self._batches = ledger.batches
-            _BALLOT.pack_into(self._copy, _BALLOT_AT, *self.ballot.cast())
-            self._news[:] = self._copy
-            if self._writer:
-                self._writer.ints[HAVE] = ledger.have
         if self._called:
             _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self._node, self.cramped))
             self._calls = self._accounts.calls
@@ -357,10 +328,10 @@ class Voter(Votes):
         elif self.assigned:
             _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
         self.assigned = False
-        _TOPICS.pack_into(self._news, 0, -commanded, -self._objects.changed)
+        _DECLARED.pack_into(self._news, 0, -self._objects.changed)
 
     def _count_news(self, in_step: bool) -> None:
-        commanded, declared = _TOPICS.unpack_from(self._news)
+        (declared,) = _DECLARED.unpack_from(self._news)
         self.settled, self._called = self._called, False
         if declared:
             self.compare_due = True
@@ -372,17 +343,7 @@ class Voter(Votes):
                     self._likeness.compare(self._parameters())
         elif self._likeness.count_assigned(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
             self.compare_due = True
-        lacking = commanded and self.ballot.count(self._words[-Ballot.WIDTH :])
-        self._news[:] = self._copy
-        if lacking and self._may_relay():
-            self._relayed_at = self._reductions
-            with self._sensor.aside(COMMANDS):
-                self.ballot.relay(partial(self._commands.payloads.pass_on, self._ballots_apart_s()))
-        if commanded and self._writer:
-            self._writer.ints[HELD_ANYWHERE] = self.ballot.highest
-            self._writer.ints[FORKED] = self.ballot.forked
-        if commanded:
-            self.follow_ledger()
+        self._news[:] = _NO_NEWS
         if self.settled:
             self._due_s = self._accounts.due_s
             self._overdue_s = FRESH_S + 2 * (self._accounts.rhythm.cadence - 1) * self._accounts.rhythm.step_s
@@ -403,6 +364,12 @@ class Voter(Votes):
                     step, time = int(writer.floats[SHOWN]) - 1, writer.floats[SHOWN + 1]
                     node.board.write_state(step, time, *node.board.read_state()[2:])
 
+    def _relay(self) -> None:
+        if self._may_relay():
+            self._relayed_at = self._reductions
+            with self._sensor.aside(COMMANDS):
+                self.ballot.relay(partial(self._commands.payloads.pass_on, self._ballots_apart_s()))
+
     def _may_relay(self) -> bool:
         """A relay takes two collectives, so while commands are over their rate each waits for more entries."""
         since_s = (self._reductions - self._relayed_at) * self._ballots_apart_s()
@@ -418,10 +385,10 @@ class Voter(Votes):
         if self._writer:
             self._writer.floats[STEP_S] = step_s
             self._writer.sharers = self._accounts.sharers
-        if (room := carry.room(step_s)) != len(self.ballot.carried):
+        if (room := room_to_carry(step_s)) != len(self.ballot.carried):
             self.votes = self._room[: len(self._words) + room]
-            self.ballot.carried = self.votes[len(self._words) :]
-            self.ballot.carried[:] = inf
+            self.votes[len(self._words) :] = inf
+            self.ballot.carried = self.votes[len(self._words) :].data
 
     def _take_staged(self) -> None:
         if not self._writer or self._ledger.full or (now := clock.now_s()) < self._take_at:
@@ -432,5 +399,4 @@ class Voter(Votes):
         if not self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
             box.rewind()
             self._take_at = now + _TAKE_AGAIN_S
-        self.follow_ledger()
         self._sensor.end(COMMANDS)

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from itertools import islice
 
+from livesteer._native import Held
 from livesteer.model.entries import (
+    ALARM,
     BACKLOG_MAX,
     CANCEL,
     Blob,
@@ -14,7 +16,6 @@ from livesteer.model.entries import (
     Entry,
     chain,
     is_firing,
-    may_be_urgent,
     short_hash,
 )
 from livesteer.wire import codec
@@ -29,20 +30,22 @@ def may_have_blobs(body: bytes) -> bool:
     return BLOB_KEY in body
 
 
-class Ledger:
+class Ledger(Held):
     """`pending` covers `applied + 1` to `have` with no gap, and each entry has been found to continue the chain.
 
     Bodies are decoded as they are applied. Decoded a step sooner, they would have left the cache by then.
+    Every entry goes through `take` and `advance`, so those are in native/ledger.c.
     """
 
     def __init__(self, index: int, digest: bytes, hold_blobs: Callable[[int, list[Blob]], bool]) -> None:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
-        self.pending: deque[Entry] = deque()
+        self.pending = deque()
         self.batches = 0  # This rank has applied so many batches in this attempt.
-        self._cancels: deque[int] = deque()  # These pending entries cancel a schedule,
+        self._cancels: deque[int] = deque()  # These entries cancel a schedule,
         self._firings: deque[int] = deque()  # and these are alarms' firings.
         self._hold_blobs = hold_blobs
+        self._chain, self._entry_type, self._notable = chain, Entry, (BLOB_KEY, ALARM.encode(), CANCEL.encode())
         self._bytes = 0
         self._script_end = self._script_bytes = 0
 
@@ -58,33 +61,28 @@ class Ledger:
 
     def holds_cancellation(self, last: int) -> bool:
         """Whether an entry up to `last` that has yet to apply cancels a schedule."""
-        return bool(self._cancels) and self._cancels[0] <= last
+        return self._holds_any(self._cancels, last)
 
     def holds_firing(self, last: int) -> bool:
-        return bool(self._firings) and self._firings[0] <= last
+        return self._holds_any(self._firings, last)
 
-    def take(self, entries: Iterable[Entry]) -> bool:
-        """Hold the entries that continue the chain. False if one doesn't, or its large arrays aren't here."""
-        for entry in entries:
-            if entry.index <= self.have:
-                continue
-            if entry.index != self.have + 1 or chain(self._have_hash, entry.body) != entry.hash:
-                return False
-            if may_have_blobs(entry.body) and not self._hold_blobs(entry.index, decode_command(entry.body).uploads):
-                return False
-            if may_be_urgent(entry.body):
-                self._note_urgent(entry.index, decode_command(entry.body))
-            self.pending.append(entry)
-            self._bytes += len(entry.body)
-            self.have = entry.index
-            self._have_hash = entry.hash
+    def _holds_any(self, indices: deque[int], last: int) -> bool:
+        self._drop_applied(indices)
+        return bool(indices) and indices[0] <= last
+
+    def _drop_applied(self, indices: deque[int]) -> None:
+        while indices and indices[0] <= self.applied:
+            indices.popleft()
+
+    def _admit(self, entry: Entry) -> bool:
+        """For the next entry, if its body has a `_notable` word. False if its large arrays aren't here."""
+        command = decode_command(entry.body)
+        if may_have_blobs(entry.body) and not self._hold_blobs(entry.index, command.uploads):
+            return False
+        if is_firing(command) or (not command.key and command.name == CANCEL):
+            self._drop_applied(indices := self._cancels if command.name == CANCEL else self._firings)
+            indices.append(entry.index)
         return True
-
-    def _note_urgent(self, index: int, command: Command) -> None:
-        if is_firing(command):
-            self._firings.append(index)
-        elif not command.key and command.name == CANCEL:
-            self._cancels.append(index)
 
     def short_hash_at(self, index: int) -> int:
         return short_hash(self.hash_at(index))
@@ -100,17 +98,6 @@ class Ledger:
             entries.append(entry)
             bytes_max -= len(entry.body)
         return entries
-
-    def advance(self) -> Entry:
-        """Count the first pending entry as applied."""
-        entry = self.pending.popleft()
-        self.applied = entry.index
-        self.applied_hash = entry.hash
-        self._bytes -= len(entry.body)
-        for indices in (self._cancels, self._firings):
-            if indices and indices[0] == entry.index:
-                indices.popleft()
-        return entry
 
     def forget_after(self, index: int) -> None:
         while self.pending and self.pending[-1].index > index:
