@@ -2,6 +2,8 @@
 
 import socket
 import struct
+import subprocess
+import sys
 
 import pytest
 import uvloop
@@ -29,13 +31,33 @@ class Kernel:
         self.options[option] = value
 
 
-def test_both_ends_of_a_near_link_and_its_stripes_resend_sooner_than_tcp_would():
+@pytest.fixture
+def usual_us():
     with socket.socket() as plain:
         try:
-            usual_us = plain.getsockopt(socket.IPPROTO_TCP, RTO_MIN_US)
+            return plain.getsockopt(socket.IPPROTO_TCP, RTO_MIN_US)
         except OSError:
             pytest.skip("needs Linux 6.15")
 
+
+def test_a_childs_connections_are_hastened_once_and_left_open(usual_us):
+    program = f"""
+import socket
+stream = socket.create_connection((server := socket.create_server(("127.0.0.1", 0))).getsockname())
+while True:
+    print(stream.getsockopt(socket.IPPROTO_TCP, {RTO_MIN_US}), flush=True)
+    if input() == "end":
+        break
+    """
+    with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+        assert int(child.stdout.readline()) == usual_us
+        done = resending.hasten_child(child.pid, set())
+        assert len(done) == 2 and resending.hasten_child(child.pid, done) == done
+        assert int(child.communicate(b"again\nend\n")[0]) < usual_us
+    assert resending.hasten_child(child.pid, done) == set()
+
+
+def test_both_ends_of_a_near_link_and_its_stripes_resend_sooner_than_tcp_would(usual_us):
     async def waits_us():
         async with striped() as (near, far, _):
             streams = [it.transport.get_extra_info("socket") for it in (near, far, *near.sides, *far.sides)]

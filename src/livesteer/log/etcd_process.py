@@ -23,6 +23,7 @@ from livesteer.log import certificates, wal
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable, UsageError
 from livesteer.model.release import PROTOCOL, VERSION
+from livesteer.wire import resending
 from livesteer.wire.secure import host_to_bind
 
 OLDEST = (3, 4, 14)
@@ -123,6 +124,7 @@ class EtcdProcess:
         self._panicked = False
         self._data = home
         self._inode: int | None = None
+        self._hastened: set[str] = set()
         urls = (cluster.log.endpoints[index], cluster.log.peers[index])
         self.hosts = [LOOPBACK, *(urlsplit(url).hostname or "" for url in urls)]
 
@@ -153,7 +155,10 @@ class EtcdProcess:
             process.stdout.close()
 
     def check(self) -> None:
-        """Raises if etcd has ended, or is writing to a folder that has been deleted or replaced."""
+        """Raises if etcd has ended, or is writing to a folder that has been deleted or replaced.
+
+        It also has etcd's new connections resend lost packets as soon as our own do.
+        """
         assert self._process
         if (status := self._process.poll()) is not None:
             raise Unavailable(f"etcd ended with status {status}" + (f": {' '.join(self._output)}" * (status >= 0)))
@@ -162,6 +167,7 @@ class EtcdProcess:
         if self._inode not in (None, inode) or not self._data.exists():
             raise Unavailable(f"{self._data} was deleted or replaced")
         self._inode = inode
+        self._hastened = resending.hasten_child(self._process.pid, self._hastened)
 
     def _read_output(self, pipe: int) -> None:
         if not (text := os.read(pipe, 1 << 16).decode(errors="replace")):

@@ -1,18 +1,23 @@
 """Keeps lost packets from delaying replies, on links between machines that are near each other.
 
 A step's answers converge on a few machines at once, and may overflow a queue there. TCP then waits at least 200 ms,
-however short the way, and twice as long after each further loss. So links resend sooner.
+however short the way, and twice as long after each further loss. So links resend sooner. So do those
+of the log's members, which share the gateways' machines.
 Gathers' streams keep those waits, and have small windows, so that together they can't fill such a queue.
 """
 
 from __future__ import annotations
 
+import ctypes
+import os
 import socket
 import struct
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 _TCP_THIN_LINEAR_TIMEOUTS, _TCP_RTO_MIN_US = 16, 45  # The second is new in Linux 6.15.
+_PIDFD_GETFD = 438  # This system call has one number on all architectures.
 _LEAST_ROUND_TRIP = struct.Struct("148xI")  # tcpi_min_rtt
 _WAIT_US_MIN, _WAIT_US_MAX = 20_000, 200_000
 _ROUND_TRIPS = 8  # A long way's delays vary more, and a needless resend slows the connection.
@@ -27,6 +32,34 @@ def hasten(stream: socket.socket | None) -> None:
             stream.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
             wait_us = min(max(_ROUND_TRIPS * round_trip_us, _WAIT_US_MIN), _WAIT_US_MAX)
             stream.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, wait_us)
+
+
+def hasten_child(pid: int, done: set[str]) -> set[str]:
+    """Hasten a child process's sockets, but for those that the last call returned. It gives all that the child has.
+
+    Linux lets a process borrow its child's descriptors. Where that is forbidden, they keep the usual waits.
+    """
+    found = set()
+    with suppress(OSError), ExitStack() as stack:
+        paths = list(Path(f"/proc/{pid}/fd").iterdir())
+        stack.callback(os.close, child := os.pidfd_open(pid))
+        for path in paths:
+            with suppress(OSError):
+                if (name := os.readlink(path)).startswith("socket:"):
+                    found.add(name)
+                    if name not in done:
+                        _hasten_borrowed(child, int(path.name))
+    return found
+
+
+def _hasten_borrowed(child: int, its_fd: int) -> None:
+    if (fd := ctypes.CDLL(None).syscall(_PIDFD_GETFD, child, its_fd, 0)) >= 0:
+        try:
+            stream = socket.socket(fileno=fd)
+        except OSError:  # The child has used that number again, for a file.
+            return os.close(fd)
+        with stream:
+            hasten(stream)
 
 
 def narrow(stream: socket.socket | None, nodes: int) -> None:
