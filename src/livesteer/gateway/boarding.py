@@ -3,6 +3,9 @@
 Each batch wakes nodes, and a wake costs more than most answers. So batches for the ranks keep to a timetable, which
 sends them just before a boundary. Those for the agents are spaced out where there are many nodes, or agents share the
 ranks' cores.
+
+A fault at a departure costs its queries that boundary. So where boundaries are far apart, a query whose deadline comes
+before the one after leaves early, and is on the nodes by then.
 """
 
 from __future__ import annotations
@@ -26,6 +29,7 @@ _GAP_S_MAX = 0.125
 _BOUNDARY_BATCHES = 4  # With no timetable, batches are spaced out to so many in a step.
 _BATCH_BYTES = 1 << 20
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
+_EARLY_GAP_S = 1.0  # Early departures are this far apart.
 _BOUNDARY_BATCHES_MAX = 256  # So many in a step are well within what a node's board holds.
 
 
@@ -113,6 +117,8 @@ class Boarding:
         Where they are frequent, one that has passed is lost. A batch that took it would wake every node by itself.
         """
         sent_at = self._sent_at[RANKS]
+        if (early := self._early_departures(max(self._loop.time() - _GAP_S_MIN, sent_at + _GAP_S_MIN))) > 0:
+            return self._departures[0] - early * _EARLY_GAP_S
         step_s = self._run_state.vitals.step_s
         lost_until = self._loop.time() - _GAP_S_MIN if self._is_frequent else -math.inf
         for at in self._departures:
@@ -120,6 +126,13 @@ class Boarding:
                 return at
         gap_s = min(max(step_s / _BOUNDARY_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
         return sent_at + max(gap_s, step_s / _BOUNDARY_BATCHES_MAX)
+
+    def _early_departures(self, after: float) -> int:
+        return math.floor((self._departures[0] - after) / _EARLY_GAP_S) if self._departures else 0
+
+    def _leaves_early(self, flight: Flight) -> bool:
+        """One that will have expired by the next boundary stays, or it would be answered in vain."""
+        return 0 < flight.deadline - self._departures[0] < 2 * self._run_state.gap_s
 
     def _time_batch(self, lane: int, was_held: bool = False) -> None:
         due_at = self._boundary_due_at() if lane == RANKS else self._frame_due_at()
@@ -143,9 +156,14 @@ class Boarding:
             self.paced_s = 0.0
             return
         self._sent_at[lane] = now
+        if self._early_departures(now - _EARLY_GAP_S / 2) > 0:
+            self._flights[lane] = [it for it in flights if not self._leaves_early(it)]
+            flights = list(filter(self._leaves_early, flights))
         for batch in _in_batches(flights):
             self._send(lane, batch)
         self._awaited_at = 0.0
+        if self._flights[lane] and not self._timers[lane]:
+            self._time_batch(lane)
 
 
 def _in_batches(flights: list[Flight]) -> list[list[Flight]]:

@@ -47,7 +47,7 @@ _UNANSWERED_S = 2.0  # With no word from ranks that can be heard, a batch is tak
 _UNANSWERED_STEPS = 4
 _FRESH_S = 0.05  # Frames are this far apart, if steps are shorter.
 _PIN_S = 0.02  # A query that takes longer keeps its frame from the start.
-_TURN_S = 0.02  # A sweep that has ended queries for so long leaves the rest to the next, so that beats still go out.
+_TURN_S = 0.02  # Queries are ended for so long at most until the next sweep, so that beats and acks still go out.
 _LARGE_BYTES = 1 << 20
 _QUESTIONS_BYTES_MAX = 64 << 10  # A query with longer questions can't go to the ranks.
 
@@ -92,6 +92,7 @@ class Flights:
         self._clock = asyncio.get_running_loop().time
         self._leaders: dict[bytes, Flight] = {}
         self._slow_until = 0.0
+        self._spent_s = 0.0  # News has taken so much CPU time since the last sweep.
         self._finished_sent_at = 0.0  # The latest batch that has given a whole answer was sent then.
 
     def leader(self, flight: Flight, mark: tree.Mark) -> Flight | None:
@@ -183,7 +184,8 @@ class Flights:
 
     def sweep(self, now: float) -> bool:
         """Returns whether it has looked at all queries."""
-        until_s = thread_time() + _TURN_S
+        until_s, self._spent_s = thread_time() + _TURN_S, 0.0
+        stranded: dict[Tally, bool] = {}  # The queries of a batch all wait for the same stations.
         for flight in list(self.open):
             if not (tally := flight.tally):
                 continue
@@ -192,7 +194,11 @@ class Flights:
             self._settle(flight, tally, now)
             if flight.tally is not tally and thread_time() > until_s:
                 return False
-            if flight.tally is tally and flight.state is SENT and self._awaits_silent_node(flight, tally, now):
+            if (
+                flight.tally is tally
+                and flight.state is SENT
+                and self._awaits_silent_node(flight, tally, now, stranded)
+            ):
                 answers = filter(None, [tally.answers[item.number] for item in flight.items])
                 self._strand(flight, sum([answer.size for answer in answers]))
         return True
@@ -201,12 +207,14 @@ class Flights:
         self._owner.set_aside(flight, held_bytes)
         flight.enter(STRANDED)
 
-    def _awaits_silent_node(self, flight: Flight, tally: Tally, now: float) -> bool:
+    def _awaits_silent_node(self, flight: Flight, tally: Tally, now: float, stranded: dict[Tally, bool]) -> bool:
         """Whether the query waits for a node that is frozen or cut off."""
         since = tally.sent_at if tally.serial > 0 else tally.heard_at
         if not tally.mark or now < max(since + _QUIET_S + 3 * flight.work_s, self._slow_until):
             return False
-        return self._tallies.is_stranded(tally, now - _QUIET_S) and (not flight.slow or flight.bill.job.timed)
+        if tally not in stranded:
+            stranded[tally] = self._tallies.is_stranded(tally, now - _QUIET_S)
+        return stranded[tally] and (not flight.slow or flight.bill.job.timed)
 
     def _send(
         self,
@@ -237,6 +245,7 @@ class Flights:
             if flight.opaque or flight.slow:  # It may be given up, and still cost much.
                 for item in flight.items:
                     self._tallies.watch(item.number, partial(self._admission.note_cost, flight.bill))
+        self._counters["queries_sent"] += len(flights)
         self._counters["batches_for_agents" if from_frame else "batches_for_ranks"] += 1
         if tally.skipped == self._run_state.everyone:
             self._news(tally)
@@ -246,6 +255,7 @@ class Flights:
         is_early = not tally.slow and self._run_state.heard & ~(tally.answered | tally.skipped | tally.missed)
         answers, waiting = tally.answers, len(tally.flights)
         now = tally.heard_at or tally.sent_at
+        began_s = None
         for flight in tally.flights.copy():
             if is_early and len(flight.items) == 1 and not (tally.lost and flight.state is STRANDED):
                 item = flight.items[0]
@@ -255,7 +265,12 @@ class Flights:
                     continue
                 if (needed is None or answer.area < needed) and answer.size < _LARGE_BYTES and not answer.error:
                     continue
+            began_s = began_s or thread_time()
+            if self._spent_s + thread_time() - began_s > _TURN_S:
+                break
             self._settle(flight, tally, now)
+        if began_s:
+            self._spent_s += thread_time() - began_s
         if len(tally.flights) < waiting:
             self._owner.pump()
 
@@ -487,7 +502,7 @@ class Flights:
         results = []
         lacking = run_state.everyone & ~(tally.answered | tally.skipped)
         for it in flight.items:
-            silent = run_state.cover_of(lacking, it.key, tally.serial) if lacking else None
+            silent = run_state.absences.cover_of(lacking, it.key, tally.serial) if lacking else None
             results.append(batches.finish(it.spec, it.path, it.plan, tally.answers[it.number], False, silent))
         return results
 

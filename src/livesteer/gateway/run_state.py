@@ -8,8 +8,8 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from livesteer.budget.allowance import Allowance
+from livesteer.gateway.absences import SHARE, Absences
 from livesteer.gateway.step_times import StepTimes
-from livesteer.model import bits, cover
 from livesteer.model.catalogue import FORMER_MAX, query_key
 from livesteer.model.cluster import Cluster
 from livesteer.model.definitions import with_definitions
@@ -30,12 +30,6 @@ _LISTENING_SILENCES = 6
 _GRACE_SILENCES = 3
 _VIEWS_KEPT = 1024
 _UNSEEN_S = 10.0
-_SHARE = "; each node needs an agent that sees the ranks' shared memory, so a container must use the host's /dev/shm"
-_REASONS = {
-    "ok": "it did not answer in time, or could not keep the step",
-    "silent": "it has fallen silent",
-    "lost": "its link to the steering network is down",
-}
 
 
 @lru_cache(4 * FORMER_MAX)
@@ -77,8 +71,7 @@ class RunState:
         self._deleted: dict[str, ObjectSpec] = {}  # They are listed by name.
         self._ways: dict[object, int] = {}
         self._members: list[tree.Member] | None = None
-        # Hundreds of replies may lack the same hundreds of nodes at once, so each gap is made once for these members.
-        self._gaps: dict[tuple[str, int, str, bytes | None], api.Gap] = {}
+        self._absences: Absences | None = None
         self._forget_steps()
 
     def _forget_steps(self) -> None:
@@ -109,8 +102,14 @@ class RunState:
     @property
     def members(self) -> list[tree.Member]:
         if self._members is None:
-            self._members, self._gaps = self._children.members(), {}
+            self._members = self._children.members()
         return self._members
+
+    @property
+    def absences(self) -> Absences:
+        if not self._absences or self._absences.members is not self.members:
+            self._absences = Absences(self.members)
+        return self._absences
 
     @property
     def is_current(self) -> bool:
@@ -295,7 +294,7 @@ class RunState:
                 return
 
     def take_rosters(self) -> int:
-        """Returns the ranks that have come within reach by a new way."""
+        """Returns the ranks that have come within reach by a new way. A station's mere silence has lost nothing."""
         children = self._children
         if all(f"station{number}" in children.by_name for number in range(len(self._cluster.stations))):
             self._linked_at = min(self._linked_at, self._clock())
@@ -304,11 +303,11 @@ class RunState:
             self.everyone = (1 << children.size) - 1
             self.shrunk_at = self._clock()
             self._forget_steps()
-        ways: dict[object, int] = {child: child.heard for child in children.current}
+        ways: dict[object, int] = {child: child.ranks_ok for child in children.current}
         heard = renewed = 0
-        for child, ranks in ways.items():
-            heard |= ranks
-            renewed |= ranks & ~self._ways.get(child, 0)
+        for child in children.current:
+            heard |= child.heard
+            renewed |= child.ranks_ok & ~self._ways.get(child, 0)
         if self.heard & ~heard:
             self.shrunk_at = self._clock()
         self.heard = heard
@@ -405,7 +404,7 @@ class RunState:
         problems = dict.fromkeys(f"{it.node}: {it.problem}" for it in self.members if it.problem)
         attempt, due_at = self._expected
         is_unseen = self.attempt < attempt == max(self.newest_attempt, 1) and self._clock() > due_at
-        unseen = [f"attempt {attempt} has begun, but no agent has found any of its ranks{_SHARE}"]
+        unseen = [f"attempt {attempt} has begun, but no agent has found any of its ranks{SHARE}"]
         return [*unseen * is_unseen, *problems, *self._overlap_reports.values()][:8]
 
     def why_unanswered(self, asked_at: float, deadline: float, by_ranks: bool) -> SteeringError:
@@ -441,33 +440,9 @@ class RunState:
 
     def gaps(self, missing: int, spec: ObjectSpec, serial: int) -> list[api.Gap]:
         """Where a node's pieces may have moved since it was last heard, its region is the whole domain."""
-        gaps = []
-        key = query_key(spec)
         vitals = self.vitals
-        for member in self.members:
-            if ranks := bits.unpack(member.ranks) & missing:
-                missing &= ~ranks
-                covers = member.covers.get(serial)
-                if covers is None and not vitals.ended and vitals.revised <= member.serial <= serial <= vitals.proved:
-                    covers = member.covers.get(member.serial)
-                tiles = None if covers is None else covers.get(key, b"")
-                if (facts := (member.node, ranks, key, tiles)) not in self._gaps:
-                    self._gaps[facts] = _gap(member, ranks, spec, tiles)
-                gaps.append(self._gaps[facts])
-        if missing:
-            gaps.append(api.Gap(None, bits.members(missing), f"no agent has reported these ranks{_SHARE}"))
-        return gaps
-
-    def cover_of(self, ranks: int, key: str, serial: int) -> int | None:
-        """Where these ranks' pieces may be, if their nodes reported this frame. Patches move, so no other will do."""
-        tiles = 0
-        for member in self.members:
-            if own := bits.unpack(member.ranks) & ranks:
-                if key not in member.covers.get(serial, ()):
-                    return None
-                ranks = ranks & ~own
-                tiles = tiles | bits.unpack(member.covers[serial][key])
-        return None if ranks else tiles
+        is_proved = not vitals.ended and serial <= vitals.proved
+        return self.absences.gaps(missing, spec, serial, vitals.revised if is_proved else math.inf)
 
     def _weigh_meshes(self, holdings: list[Holding], step: int) -> None:
         """While a node is silent, replies are proved by area alone. Its return shows whether that was sound."""
@@ -523,9 +498,3 @@ class RunState:
             self.keys[spec.name] = key
         if definitions := self.monitors.of(DEFINE):
             self.specs = {name: with_definitions(spec, definitions) for name, spec in self.specs.items()}
-
-
-def _gap(member: tree.Member, ranks: int, spec: ObjectSpec, tiles: bytes | None) -> api.Gap:
-    region = cover.bounds(spec, cover.ALL if tiles is None else bits.unpack(tiles)) if spec.domain else None
-    reason = member.problem if member.state == "ok" else ""
-    return api.Gap(member.node, bits.members(ranks), reason or _REASONS[member.state], region)
