@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+from collections import Counter
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from livesteer.gateway.absences import Absences
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.flights import Flights
 from livesteer.gateway.gathers import Gathers
@@ -40,6 +42,37 @@ def test_clients_do_not_ask_twice_for_a_wait_that_is_usual():
         assert queries.served == 1 and answers(world) - before <= 1.05 * len(queries.waits)
 
 
+def test_a_new_client_knows_the_gap_between_answers_before_it_has_had_any():
+    with running(rate=5, lane="boundary", step_s=4.0, unevenness=0.0) as site:
+        world = site.world
+        world.run(20)
+        site.queries.stop()
+        world.run(6)
+        before, user = answers(world), world.user("ann").ready()
+        step = world.job.step
+        world.until(lambda: world.job.step > step, "the step has not ended")
+        world.run(0.1)
+        asked = user.ask("sum", timeout_s=6)
+        world.run(10)
+        assert asked.reply.complete and answers(world) == before + 1
+        assert user.run.session.gateways.moves == 1
+
+
+def test_a_query_that_a_gateway_has_given_up_is_not_asked_again_with_no_boundary_left():
+    with running(rate=5, lane="boundary", step_s=8.0, unevenness=0.0) as site:
+        world = site.world
+        world.run(26)
+        site.queries.stop()
+        world.run(8)
+        step, user = world.job.step, world.user("ann").ready()
+        world.until(lambda: world.job.step > step, "the step has not ended")
+        world.run(0.1)
+        asked, submitted = user.ask("sum", timeout_s=5), []
+        with watch(Queries, "submit", before=lambda *given: submitted.append(given)):
+            world.run(10)
+        assert asked.error and len(submitted) == 1
+
+
 def test_agents_keep_their_station_for_a_lag_that_is_small_beside_the_wait_for_a_boundary():
     with running(rate=20, lane="boundary", step_s=1.0) as site:
         site.world.run(3)
@@ -56,16 +89,16 @@ def test_agents_that_answer_from_frames_leave_such_a_station_however_long_steps_
         assert not site.cells()["station1"]
 
 
-def ask_without_a_node(world, count):
+async def ask_many(run, count=40):
     """The regions differ, so that no query shares another's answer."""
+    regions = [(it / 1000, 0, PATCHES, 1) for it in range(count)]
+    return await asyncio.gather(*[run["row"].sum("level", region=it, allow_partial=True) for it in regions])
 
-    async def ask(run):
-        regions = [(it / 1000, 0, PATCHES, 1) for it in range(count)]
-        return await asyncio.gather(*[run["row"].sum("level", region=it, allow_partial=True) for it in regions])
 
+def ask_without_a_node(world, count):
     user = world.user("ann").ready()
     world.freeze("agent1")
-    replies = user.call(ask)
+    replies = user.call(lambda run: ask_many(run, count))
     assert all([gap.node for gap in it.missing] == ["node1"] for it in replies)
 
 
@@ -75,6 +108,15 @@ def test_a_missing_node_is_described_once_for_many_partial_replies():
         with patch.object(cover, "bounds", wraps=cover.bounds) as bounds:
             ask_without_a_node(world, 40)
         assert 1 <= bounds.call_count <= 4
+
+
+def test_replies_that_lack_the_same_nodes_share_one_look_at_the_members():
+    with World(Shape()) as world:
+        world.boot()
+        looks = []
+        with watch(Absences, "_list", before=lambda *_: looks.append(1)):
+            ask_without_a_node(world, 40)
+        assert 1 <= len(looks) <= 4
 
 
 def test_a_gateway_turns_to_other_work_while_it_ends_many_overdue_queries():
@@ -92,6 +134,20 @@ def test_a_gateway_turns_to_other_work_while_it_ends_many_overdue_queries():
         ):
             ask_without_a_node(world, 40)
     assert sum(ended) == 40 and max(ended) <= 3
+
+
+def test_a_gateway_turns_to_other_work_while_it_finishes_a_boundarys_queries():
+    finished = Counter()  # in each turn of the loop
+
+    def take_10_ms(*_):
+        world.scheduler.running.cpu_s += 0.01
+        finished[world.scheduler.events] += 1
+
+    with World(Shape(lane="boundary", step_s=0.5)) as world:
+        world.boot()
+        with watch(Flights, "_finish", before=take_10_ms):
+            assert all(it.complete for it in world.user("ann").ready().call(ask_many))
+    assert finished.total() == 40 and max(finished.values()) <= 3
 
 
 def test_edits_of_arrays_that_only_lasting_frames_name_do_not_end_the_cadence():

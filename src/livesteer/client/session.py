@@ -6,6 +6,8 @@ is given. One timer serves all deadlines, and runs only while something is unans
 A query that is overdue at a live gateway is repeated at another, and new ones go there too. The rest stay until they
 are overdue themselves: they probably wait for a lost node, and every copy would be answered when it returns.
 A query is overdue after a third of its timeout, or after up to two thirds if whole replies usually take that long.
+Where the ranks answer at boundaries, a gateway mends the loss of one by itself, and a copy could come no sooner. So a
+query is overdue only after more than two gaps between them, and only if its copy would have a gap's time.
 A gateway that is left before it counts as silent may only be held up, so just a few of its queries are repeated then.
 
 A program that asks again after a refusal, without waiting as it was told to, has its queries refused here until then.
@@ -39,6 +41,7 @@ CALLS_MAX = 16384
 # So many queries may be repeated on a doubt at once, and this share of them in the long run.
 COPIES_MAX, COPIES_SHARE = 16.0, 0.05
 _OVERDUE_WAITS = 1.5  # A query is overdue only after so many times the usual wait.
+_OVERDUE_GAPS = 2.5
 _WAIT_KEPT = 0.99  # Each whole reply leaves this much of the usual wait, unless its own was longer.
 HOLD_S_MAX = 0.25  # After this long a gateway that refused a query is asked again, whatever it said.
 _QUERIES = frozenset((api.Query, api.QueryAll))
@@ -247,8 +250,13 @@ class Session:
         if not (is_query and message.step_min >= 0):
             third_s = min(call.timeout_s, api.TIMEOUT_S_MAX) / 3
             usual_s = min(_OVERDUE_WAITS * self._usual_wait_s, 2 * third_s) if is_query else 0.0
-            call.overdue_at = now + max(OVERDUE_S_MIN, third_s, usual_s)
+            gap_s = self._gap_s(call)
+            overdue_at = now + max(OVERDUE_S_MIN, third_s, usual_s, _OVERDUE_GAPS * gap_s)
+            call.overdue_at = overdue_at if overdue_at + gap_s < call.deadline else call.deadline
             call.trusts = link if is_query else None
+
+    def _gap_s(self, call: PendingRequest) -> float:
+        return self.welcome.gap_s if type(call.message) in _QUERIES else 0.0
 
     def _receive(self, link: Link, response: Any) -> None:
         id = response.id
@@ -311,6 +319,8 @@ class Session:
             call.error = error
             call.retry_at = now + call.retry_s
             call.retry_s = min(2 * call.retry_s, RETRY_S_MAX)
+            if not hopes and call.deadline - now < min(self._gap_s(call), call.timeout_s / 2):
+                self._finish(id, error)  # Another try would hardly meet a boundary.
             if link is self.gateways.link:
                 self.gateways.shun(link)
 
@@ -377,7 +387,7 @@ class Session:
                 self._finish(id, call.error or late)
             elif call.partial and self.gateways.link in call.links[:1] and not self.gateways.is_seeking:
                 self._finish(id, call.partial)
-            elif call.overdue_at <= now < call.deadline - call.timeout_s / 2 and self._is_slow_itself(id, call):
+            elif call.overdue_at <= now < call.deadline - call.timeout_s / 3 and self._is_slow_itself(id, call):
                 call.overdue_at = call.deadline - call.timeout_s / 3  # Another gateway still gets the last third.
             elif now >= call.overdue_at:
                 call.overdue_at = call.deadline

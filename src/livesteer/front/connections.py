@@ -406,6 +406,7 @@ class Connections:
             gateway.log.lineage if gateway.log.epoch and not gateway.log.has_ended else None,
             OURS,
             gateway.log.parent,
+            gateway.gap_s,
         )
 
     def sweep(self) -> None:

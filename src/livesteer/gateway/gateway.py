@@ -197,6 +197,11 @@ class Gateway:
     def lag_s(self) -> float:
         return self.children.lag_s
 
+    @property
+    def gap_s(self) -> float:
+        """Between the boundaries that answer queries, or 0 if none has to wait for one."""
+        return 0.0 if self.run_state.regular or self.run_state.is_idle else self.run_state.gap_s
+
     def in_use(self) -> bool:
         """Whether the simulation may still need it, which ranks that can't be heard also do, in order to close."""
         closed = self.log.sealed and self.log.saved >= self.log.head
@@ -251,10 +256,11 @@ class Gateway:
         return self.queries.admission.is_short or self.commands.bills.scheduler.is_short
 
     def traffic(self) -> dict[str, float]:
-        """Counts for the links that are open now."""
+        """Messages and bytes are those of the links that are open now."""
         links = [child.link for child in self.children.by_name.values()]
         names = ("sent_messages", "sent_bytes", "received_messages", "received_bytes")
         return {f"tree_{name}": sum(getattr(link, name) for link in links) for name in names} | {
+            "tree_links_lost": self.children.links_lost,
             "registry_bytes": self.children.registry_bytes,
             "stations_asked": self.children.asked,
             "stations_skipped": self.children.skipped,
@@ -293,15 +299,16 @@ class Gateway:
         if type(message) is tree.Answers and message.serial == tree.TURN:
             self.past.collector.take(message)
             self.past.leftovers.take(message)
-        elif type(message) is tree.Answers:
+        elif isinstance(message, tree.Answers):
             mark = message.mark
             allowance = message.allowance
             run_state = self.run_state
-            if not run_state.has_stations:
+            is_first = type(message) is tree.Answers  # A repeat says nothing of when boundaries come.
+            if is_first and not run_state.has_stations:
                 self._step_batcher.hear(message)
             current = message.attempt == run_state.attempt
             news = mark and allowance and current and run_state.take_boundary(mark, allowance)
-            if message.serial == tree.BOUNDARY:
+            if is_first and message.serial == tree.BOUNDARY:
                 self.queries.admission.boundary_window.note_received(sum(map(len, message.records)), self._loop.time())
             if message.serial == tree.PERSISTENT:
                 self.persistent.take(message)

@@ -52,6 +52,7 @@ class Session(Message):
     )
     release: Release = Release()
     parent_run_id: str = ""  # A branch gives it.
+    gap_s: float = 0.0  # If queries wait for boundaries, those that answer them are so far apart.
 
 
 class Moves(Message):
