@@ -77,7 +77,7 @@ class FakeGateway:
         self.world, self.log, self.cluster = world, log, Cluster(world.run_id, "", [], [], [])
         self.counters: Counter[str] = Counter()
         self.fit, self.run_state = True, FakeRunState(world)
-        self.lag_s = 0.0
+        self.lag_s = self.gap_s = 0.0
         self.presence = Presence(self.cluster, 0)
         self.shown = Shown(self.cluster, 0, None)
         self.subscriptions = Subscriptions(
