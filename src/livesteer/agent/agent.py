@@ -15,6 +15,7 @@ from typing import Any
 from livesteer.agent.answers import Answerer, Later
 from livesteer.agent.backlog import Backlog
 from livesteer.agent.bulk.port import BulkPort
+from livesteer.agent.cores import ranks_in
 from livesteer.agent.fast_path import FastPath
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.keeper import Keeper
@@ -95,8 +96,8 @@ class Agent:
         self._box = Mailbox(self.folder.path)
         self.frames = NodeFrames(self.folder.path)
         self._ranks = NodeRanks(self.folder.path, len(cluster.gateways))
-        other_folders = [cluster.node_dir(node) for node in cluster.nodes if node != self.node]
-        self.meter = Meter(self._ranks, cluster.shared_cores, other_folders)
+        others = frozenset([cluster.node_dir(node).name for node in cluster.nodes if node != self.node])
+        self.meter = Meter(self._ranks, cluster.shared_cores, partial(ranks_in, Path(cluster.shm_dir), others))
         self._persistent = NodePersistent(self.folder.path, self._ranks)
         self._fast_path = FastPath(self._ranks, self.meter, self._rung)
         self._stager = Stager(self._box)
@@ -253,7 +254,9 @@ class Agent:
         """It comes about once a silence, or a little less often in long steps. Its timer is only for want of a wake."""
         self._timer.cancel()
         now, step_s, cluster = self._loop.time(), self._ranks.state().step_s, self.cluster
-        period_s = min(max(step_s, cluster.silence_s), 1.5 * cluster.silence_s)
+        # A boundary that has rung will probably ring again, and a look just before that would split its answers.
+        longest_s = min(2 * step_s, 2 * cluster.silence_s) if is_rung else min(step_s, 1.5 * cluster.silence_s)
+        period_s = max(longest_s, cluster.silence_s)
         self._ticks_from = now + max(cluster.silence_s - 2 * step_s, _TICK_S_MIN)
         self._rides_from = now + period_s - cluster.heartbeat_s / 2
         wait_s = period_s + 1.75 * cluster.heartbeat_s
@@ -446,7 +449,8 @@ class Agent:
             self._wanted = message.entries[-1].index
         elif not message.more and message.after >= self._asked:
             self._wanted = None
-        self._want()
+        if self._wanted != self._stager.last or self._stager.uploads:
+            self._want()
         self.meter.charge_reports()
 
     def _resume(self, link: Link, batch: tree.Batch, later: Later, _: object) -> None:

@@ -74,6 +74,10 @@ class Backlog:
             self._withdraw_if_gone(attempt)
 
     @property
+    def is_empty(self) -> bool:
+        return not (self._offers or self.spilled)
+
+    @property
     def is_overfull(self) -> bool:
         return self._size > KEPT_BYTES
 

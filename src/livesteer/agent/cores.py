@@ -38,9 +38,8 @@ class Cores:
         before, self._threads_s, agents = self._threads_s, {}, 1 + len(neighbours)
         by_rank = [self._busy_threads(pid, before) for pid in chain(pids, *neighbours)]
         busy = Counter([_physical(cores) for threads in by_rank for cores in threads])
-        self.spare = min(busy.total(), len(frozenset().union(*busy))) + agents <= cpu_quota() and any(
-            _is_left_over(core, busy, agents) for core in _physical(self.own)
-        )
+        is_left_over = any(_is_left_over(core, busy, agents) for core in _physical(self.own))
+        self.spare = is_left_over and min(busy.total(), len(frozenset().union(*busy))) + agents <= cpu_quota()
         return [frozenset().union(*threads) for threads in by_rank[: len(pids)]]
 
     def _busy_threads(self, pid: int, before: dict[int, float]) -> list[frozenset[int]]:
@@ -56,8 +55,11 @@ class Cores:
             return [self.own] * len(self.own)
 
 
-def ranks_in(folders: Iterable[Path]) -> list[list[int]]:
-    """The live ranks of each of these nodes that has any on this machine."""
+def ranks_in(parent: Path, names: frozenset[str]) -> list[list[int]]:
+    """The live ranks of each of these nodes' folders that has any. Of a thousand, this machine usually has none."""
+    folders = []
+    with contextlib.suppress(OSError):
+        folders = [parent / name for name in names.intersection(os.listdir(parent))]
     nodes = [[pid for pid in map(_holder, folder.glob("rank-*")) if pid is not None] for folder in folders]
     return [pids for pids in nodes if pids]
 

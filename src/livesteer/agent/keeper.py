@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -16,8 +17,9 @@ from typing import TypeVar
 
 from livesteer.agent.backlog import Backlog
 from livesteer.agent.spool import Parts, Spool
+from livesteer.frames.folder import FINAL_PREFIX
 from livesteer.log.thread import DiskThread
-from livesteer.tracks import finals
+from livesteer.tracks import finals, interim
 from livesteer.tracks.spill import Spill
 from livesteer.wire import tree
 
@@ -25,6 +27,7 @@ T = TypeVar("T")
 OVERDUE_S = 3.0  # Gateways say what they have stored about once a second.
 _WAIT_S = 2.0  # for the disk, as an agent ends
 _COPY_BYTES = 1 << 20
+_MAPS = (FINAL_PREFIX, interim.FOLDER)  # In the node's folder, the names of maps' shares begin so.
 logger = logging.getLogger(__name__)
 
 
@@ -55,10 +58,11 @@ class Keeper:
         self._thread.end()
 
     def tend(self) -> None:
-        """Call it at least once a second, and when the backlog has grown."""
+        """Call it at each tick, and when the backlog has grown."""
         if (not self._task or self._task.done()) and (monotonic() >= self._due_at or self._is_pressing):
             self._due_at = monotonic() + OVERDUE_S
-            self._task = asyncio.ensure_future(self._keep(OVERDUE_S))
+            if not self._backlog.is_empty or self._spill.is_used or self._may_hold_maps():
+                self._task = asyncio.ensure_future(self._keep(OVERDUE_S))
 
     async def read(self, recall: tree.Recall) -> dict[int, Parts]:
         return await self._on_disk(partial(self._spool.read, recall.attempt, recall.first, recall.count))
@@ -66,6 +70,13 @@ class Keeper:
     @property
     def _is_pressing(self) -> bool:
         return self._backlog.is_overfull and not self._trouble
+
+    def _may_hold_maps(self) -> bool:
+        """A run with no records or tracks pays only for this listing."""
+        try:
+            return any([name.startswith(_MAPS) for name in os.listdir(self._spill.memory)])
+        except OSError:
+            return True
 
     async def _on_disk(self, work: Callable[[], T]) -> T:
         return await self._thread.run(work)

@@ -9,10 +9,9 @@ from __future__ import annotations
 import math
 import threading
 from collections import Counter
-from collections.abc import Sequence
-from pathlib import Path
+from collections.abc import Callable
 
-from livesteer.agent.cores import Cores, ranks_in
+from livesteer.agent.cores import Cores
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.slack import Slack, move
 from livesteer.budget import clock, cores
@@ -32,13 +31,13 @@ _HALO_STEP_S_MIN = 0.005
 class Meter:
     """Charges the agent's CPU time to the cores that it used, and says how fast bulk data may go."""
 
-    def __init__(self, ranks: NodeRanks, shared: bool | None, other_folders: Sequence[Path] = ()) -> None:
+    def __init__(self, ranks: NodeRanks, shared: bool | None, neighbours: Callable[[], list[list[int]]] = list) -> None:
         self.shared = shared is not False  # the agent has no core of its own
         self.spares_halos = False  # ranks with cores to themselves would be held up by a wake just after a boundary
         self.free = False  # none of the node's ranks is computing, so there is nothing to slow down
         self._ranks = ranks
         self._setting = shared
-        self._other_folders = other_folders
+        self._neighbours = neighbours  # It finds the ranks of each other node on this machine.
         self._cores = Cores()
         self._crowded = False
         self._ranks_cores: frozenset[int] = frozenset()  # on which their main threads have last been seen
@@ -52,7 +51,7 @@ class Meter:
 
     def place(self, readers: list[RankReader]) -> None:
         """Work out whether the agent has a core of its own, and how many ranks take turns on each of theirs."""
-        survey, neighbours = self._cores, ranks_in(self._other_folders) if self._setting is None else []
+        survey, neighbours = self._cores, self._neighbours() if self._setting is None else []
         affinities = survey.survey([life.holder(reader.fd) or 0 for reader in readers], neighbours)
         self.shared = not survey.spare if self._setting is None else self._setting
         if self.shared and len(survey.own) > 1:

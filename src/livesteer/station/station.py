@@ -154,8 +154,7 @@ class Station:
             for child in [it for it in self._children.current if it.heard]:
                 self._step_batcher.take_along(child.link, message)
         elif isinstance(message, tree.Stored):
-            for child in self._children.by_name.values():
-                self._step_batcher.take_along(child.link, message)
+            self._step_batcher.pass_stored(message)
         elif isinstance(message, tree.Entries):
             self._feed.take(link, message)
         elif isinstance(message, Rewind):

@@ -37,6 +37,7 @@ class StepBatcher:
         self._expected_at = 0.0  # The gateways are next to send at this time.
         self._gap_s = 0.0  # Departures are this far apart, if they are evenly spaced.
         self._leaves_at = math.inf
+        self._has_batches = False  # True if what is to leave then is more than what rides along.
         self._timer: asyncio.Handle | None = None
 
     def hear(self, answers: tree.Answers) -> None:
@@ -45,6 +46,9 @@ class StepBatcher:
             self._expected_at = now + min(departures.waits_s, default=0.0)
             self._gap_s = departures.gap_s
             self._tell(departures)
+            if self._leaves_at < self._expected_at and not self._has_batches:  # What waits has missed this boundary.
+                self._leaves_at = math.inf
+                self._leave_by(self._expected_at + 2 * self._wait_s)
 
     def add(self, batch: tree.Batch) -> None:
         children = self._children
@@ -70,6 +74,11 @@ class StepBatcher:
         else:
             link.send(message)
 
+    def pass_stored(self, stored: tree.Stored) -> None:
+        """While the run goes on, it waits for a child's next wake. An agent whose ranks have ended waits for it."""
+        for child in self._children.by_name.values():
+            (child.link.send if child.vitals.ended or not child.ranks else child.link.post)(stored)
+
     def close(self) -> None:
         if self._timer:
             self._timer.cancel()
@@ -88,6 +97,7 @@ class StepBatcher:
             just_now_s = gap_s / 2 or 3 * wait_s  # A batch as new as that was for this same departure.
             self._awaited = {other for other, at in self._heard_at.items() if just_now_s < now - at < lately_s}
         self._heard_at[gateway] = now
+        self._has_batches = True
         self._expected_at = max(self._expected_at, now + gap_s)
         self._awaited.discard(gateway)
         self._leave_by(now + wait_s * bool(self._awaited))
@@ -100,6 +110,7 @@ class StepBatcher:
 
     def _leave(self) -> None:
         self._leaves_at = math.inf
+        self._has_batches = False
         self._awaited.clear()
         for child in list(self._children.by_name.values()):
             child.link.flush()

@@ -22,7 +22,8 @@ _GROWTH, _SHRINKING = 1.5, 0.999  # At worst, one batch in 400 then misses.
 _RAGGED = 0.15  # If most steps are longer than the shortest by this part, a second departure is worth its message.
 _OVERDUE, _LONG_STEPS = 0.9, 3
 _GAP_S, _GAP_STEPS = 0.04, 0.125  # The greater is the longest gap that saving a message is worth.
-_BEAT_S, _BEAT_GAP_S = 0.2, 0.1
+_BEAT_S, _BEAT_GAP_S = 0.2, 0.17  # The second is just short enough that no beat comes between two departures.
+_EVEN_GAPS_MIN = 3  # That is how gateways know that departures are evenly spaced.
 _FRAME_BATCHES, _FRAME_GAP_S_MIN, _FRAME_GAP_S_MAX = 10, 0.004, 0.06
 # Once steering takes this part of the budget a step has so few, which still keeps waits within a third of one.
 _PRESSED, _PRESSED_BATCHES, _PRESSED_GAP_S_MAX = 0.6, 6, 0.125
@@ -89,8 +90,8 @@ class Timetable:
         if quick_s - lead_s - waits_s[0] > _RAGGED * quick_s:
             waits_s.append(quick_s - lead_s)
         waits_s.append(waits_s[-1] + _OVERDUE * quick_s)
-        gap_s = max(_GAP_S, _GAP_STEPS * quick_s, min((quick_s - _BEAT_S) / 2, _BEAT_GAP_S))
+        gap_s = max(_GAP_S, _GAP_STEPS * quick_s, min((quick_s - _BEAT_S) / 3, _BEAT_GAP_S))
         if gap_s > quick_s / 3:
             return waits_s
         count = math.ceil((min(steps_s[-1], _LONG_STEPS * quick_s) - waits_s[0]) / gap_s)
-        return [waits_s[0] + number * gap_s for number in range(count + 1)]
+        return [waits_s[0] + number * gap_s for number in range(max(count, _EVEN_GAPS_MIN) + 1)]

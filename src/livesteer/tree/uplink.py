@@ -300,7 +300,7 @@ class Uplink:
         self._on_close(link)
 
     def _receive(self, link: Link, message: Any) -> None:
-        kind, now = type(message), link.heard_at
+        kind, now, heartbeat_s = type(message), link.heard_at, self._cluster.heartbeat_s
         was_silent, self.is_silent, self._in_doubt = self.is_silent, False, False
         if kind is tree.Beat:
             self._take_beat(message, now)
@@ -313,13 +313,11 @@ class Uplink:
             self._cluster.adopt(message.topology)
         else:
             self._on_message(link, message)
-        if (was_silent or self._due_at - now < self._cluster.heartbeat_s * 1.5) and self._watch and not link.closed:
+        if (was_silent or self._due_at - now < heartbeat_s * 2.25) and self._watch and not link.closed:
             self._watch.cancel()
             self._check(link, now)
         # Speaking unasked, beside other traffic, saves the wake for the parent's question.
-        if kind is not tree.Idle and now - link.sent_at > self._cluster.heartbeat_s * (
-            0.5 if kind is tree.Beat else 1.5
-        ):
+        if kind is not tree.Idle and now - link.sent_at > heartbeat_s * (0.5 if kind is tree.Beat else 1.5):
             self._before_beat()
             if link.sent_at < now:
                 link.send(tree.Beat())
