@@ -10,7 +10,7 @@
 /* clang-format off */
 #define OWNERS(X) X(terms) X(commands) X(timeline) X(verdicts) X(failures) X(ledger) X(ballot) X(voter) X(sensor) \
     X(accounts) X(rhythm) X(situation) X(due) X(looking) X(presenter) X(publisher) X(bindings) X(objects) X(duties) \
-    X(proposal) X(comm) X(seats)
+    X(proposal) X(tentative) X(comm) X(seats)
 #define ATTRIBUTES(X) X(terms, applied) X(terms, published) X(terms, nothing) X(terms, stopped) X(terms, unable) \
     X(terms, commands_max) X(terms, series) X(terms, bars_a_bare_rest) X(terms, bars_resting_entries) \
     X(terms, bars_ending_plainly) X(commands, phase) X(commands, applying) X(commands, habits) \
@@ -23,7 +23,7 @@
     X(due, answers) X(due, frame) X(looking, has_asked) X(looking, is_reopened) X(looking, is_due) X(presenter, words) \
     X(presenter, passed_word) X(presenter, ordinal) X(presenter, is_deferring) X(publisher, redeclared) \
     X(bindings, bounded) X(objects, changed) X(objects, unshown) X(duties, busy) X(proposal, function) \
-    X(proposal, least) X(proposal, width) X(proposal, is_stale)
+    X(proposal, least) X(proposal, width) X(proposal, is_stale) X(tentative, has_written)
 /* clang-format on */
 #include "places.h"
 
@@ -163,7 +163,7 @@ static void vote_first(Walk *it, PyObject *step, PyObject *propose) {
     /* The solver is not asked between a command and its handler or reaction. The meeting after those carries it. */
     bool is_final = !waiting || truth_of(ASK(it, _run_first, votes));
     if (FAILED) return;
-    bool has_run = PyList_GET_SIZE(votes);
+    bool has_run = waiting && IS(tentative, has_written);
     bool is_timed = has_run || (!is_bare && (int64_t)NUMBER(situation, steps) % TIMED_STEPS == 0);
     HELD given = !is_final ? NULL : is_timed ? ASK(it, _ask_timed, FLAG(has_run)) : PyObject_CallNoArgs(propose);
     double began = now_s(it), frontier = NUMBER(ballot, frontier);

@@ -130,10 +130,8 @@ def together(world, user, *adds):
     first = world.job.ranks[0].steering.index
     decide = boundary.decide
 
-    def hold(standing, rhythm):
-        if standing.frontier < first + len(adds):
-            standing.frontier = standing.applied
-        return decide(standing, rhythm)
+    def hold(situation, rhythm, ledger, frontier, *rest):
+        return decide(situation, rhythm, ledger, ledger.applied if frontier < first + len(adds) else frontier, *rest)
 
     def send(run, it):
         return run["mud"].dig(region=WHOLE) if it == "dig" else run["mud"].add("depth", it[0], region=it[1])

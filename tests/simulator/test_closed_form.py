@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import gc
-from contextlib import nullcontext
 
 import pytest
 
@@ -27,7 +26,7 @@ UNDONE = {
     "a shared buffer is copied": (Staging, "add", lambda *_: None),
     "a record follows new levels": (unattended, "needs_outline", lambda *_: False),
     "a write that is taken back leaves no trace": (SideEffects, "keep", lambda _, originals, propose: propose()),
-    "a check sees the calls before it": (Applier, "_showing_held_back", lambda *_: nullcontext()),
+    "a check sees the calls before it": (Applier, "_check", lambda _, check, target, given: check(target, **given)),
 }
 
 

@@ -331,6 +331,7 @@ class Boundary(_native.Walk):
             "sensor": self._sensor, "accounts": self.accounts, "rhythm": self._rhythm, "situation": self.situation,
             "due": self.situation.due, "looking": self.looking, "presenter": self.presenter, "duties": self._duties,
             "publisher": self._publisher, "bindings": self._bindings, "objects": self._objects,
+            "tentative": commands.tentative,
         })  # fmt: skip
 
     def _meets_to_rest(self) -> bool:
@@ -451,8 +452,6 @@ class Boundary(_native.Walk):
         before_s, self._asked_s = self._asked_s, clock.held_s() - began_s
         self._asking_s = min(before_s, self._asked_s)
         self._effects_s = self._sensor.add_effects(*self._effects.end())
-        if is_commanded:  # `on_access` has run before the proposal, so may have copied the last step's diagnostics.
-            self._bindings.note_change(Stale.VALUES)
         return given
 
     def _force_early(self) -> list[float]:
@@ -466,18 +465,23 @@ class Boundary(_native.Walk):
 
         False if the last of them has a handler or a reaction.
         """
-        commands, situation, frontier = self._commands, self.situation, self._voter.ballot.frontier
         self._begin_first()
-        first, situation.due.last = commands.choose(frontier, may_meet(situation, self._rhythm, self._ledger, frontier))
-        self._commanding |= situation.due.last > self._ledger.applied
+        first, last, runs_solver = self._commands.choose(self._voter.ballot.frontier, self._may_meet, self._commanding)
+        self.situation.due.last = last
+        self._commanding |= last > self._ledger.applied
         votes += self._end_first(first)
-        return not (first and commands.runs_solver(first[-1]))
+        if first and not runs_solver:  # `on_access` has run before the proposal, which may change diagnostics.
+            self._bindings.note_change(Stale.VALUES)
+        return not runs_solver
 
     def _run_ahead(self, votes: list[float], words: list[float]) -> None:
         """Add the votes of entries that this rank holds, and that no ballot has found on all."""
         self._begin_first()
-        ahead = self._commands.choose_ahead(self._voter.ballot.frontier, self._ahead)
+        ahead = self._commands.choose_ahead(self._voter.ballot.frontier, self._ahead, self._commanding)
         votes += self._end_first(ahead, lambda: self._proposal.ask() == words)
+
+    def _may_meet(self) -> bool:
+        return may_meet(self.situation, self._rhythm, self._ledger, self._voter.ballot.frontier)
 
     def _begin_first(self) -> None:
         self.presenter.take_outside_time(COMMANDS)
@@ -500,26 +504,30 @@ class Boundary(_native.Walk):
     def _count_first(self, words: list[float], votes: list[float], is_forced: bool) -> None:
         """After the reduction, keep the commands that all ranks have run. This rank has proposed `words`."""
         tentative, proposal, due = self._commands.tentative, self._proposal, self.situation.due
-        self._sensor.begin()
-        with self._bindings:
-            is_whole, is_unchanged = tentative.count(votes, self._voter.ballot.frontier)
-            if is_forced and not self._commands.count_forcing(votes[-2:]):
-                is_whole = False
+        if tentative.has_written or is_forced:
+            self._sensor.begin()
+            with self._bindings:
+                is_whole, is_unchanged = tentative.count(votes, self._voter.ballot.frontier)
+                if is_forced and not self._commands.count_forcing(votes[-2:]):
+                    is_whole = False
+            # The solver's diagnostics must not keep a write that is gone, so it proposes again.
+            if is_whole and proposal.least is not None and not is_unchanged and proposal.ask() != words:
+                self._publisher.report("unsteady proposal", _UNSTEADY)
+            self._first_s += self._sensor.end(COMMANDS)
+        else:  # With nothing to take back, this passes for a quick call.
+            is_whole = tentative.count(votes, self._voter.ballot.frontier)[0]
         if not is_whole:
             proposal.least = None
-        # The solver's diagnostics must not keep a write that is gone, so it proposes again.
-        elif proposal.least is not None and not is_unchanged and proposal.ask() != words:
-            self._publisher.report("unsteady proposal", _UNSTEADY)
-        due.last = max(due.last, self._ledger.applied + len(tentative.passed))
-        self._commanding |= bool(tentative.passed)
-        self._first_s += self._sensor.end(COMMANDS)
+        if tentative.passed:
+            due.last = max(due.last, self._ledger.applied + len(tentative.passed))
+            self._commanding = True
 
     def _choose_failed(self, votes: list[float]) -> None:
         """An entry that has run ahead and failed runs alone at this same step, now that all ranks hold it."""
         due, tentative = self.situation.due, self._commands.tentative
         place = due.last - self._ledger.applied
         is_next = place == len(tentative.passed) and votes[place : place + 1] == [UNABLE]
-        if is_next and may_meet(self.situation, self._rhythm, self._ledger, self._voter.ballot.frontier):
+        if is_next and self._may_meet():
             tentative.stopped_at = due.last = due.last + 1
             self._commanding = True
 

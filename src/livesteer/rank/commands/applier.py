@@ -21,13 +21,14 @@ import logging
 import struct
 import zlib
 from collections import deque
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import islice
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.commands import reach, stage
@@ -36,7 +37,7 @@ from livesteer.commands.saved import checked_sizes
 from livesteer.compat.rules import CURRENT, Rules, rules_of
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
-from livesteer.model.entries import RAN, Cause, Command, Fate, Outcome
+from livesteer.model.entries import FORMAT, RAN, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
 from livesteer.model.grid import grid_of
 from livesteer.model.shortfall import Shortfall
@@ -72,22 +73,22 @@ _FORMS_MAX = 1 << 16
 _ONE_PART = struct.Struct("5d")  # A command of one part has these votes.
 _FIT = Result("applied")
 _ABSENT = Result("deleted")
-_MISSED = Result("missed")
+MISSED = Result("missed")
+_PLAIN_SET = Staged(1, None, bool)  # It stands for values that need no conversion and no check.
 _SET = Result("applied", True, 1)
 logger = logging.getLogger(__name__)
 Arrays = Sequence[np.ndarray]  # There is one for each of a command's `uploads`.
 
 
-class Tried(NamedTuple):
+class Trial(Struct, gc=False):
     """What this rank has done with a command before the vote. With no `result`, it has not finished it."""
 
+    command: Command
     result: Result | None = None
     originals: Originals | None = None  # of what it has overwritten
     hand_over: Callable[[], object] | None = None  # It gives a request's arguments to the solver.
     is_checked: bool = False  # True if only the command's handler has yet to run.
-
-
-_NOT_TRIED, _CHECKED, _PASSED_BY = Tried(), Tried(is_checked=True), Tried(_MISSED)
+    cost_s: float = 0.0
 
 
 class Applier:
@@ -119,6 +120,7 @@ class Applier:
         self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a built-in write.
         # The fields whose built-in writes run the solver's code on some rank, with what they run.
         self._watched: dict[Hashable, float] = {}
+        self._remote: set[Hashable] = set()  # Those of them that are on a device.
         self._whereabouts = Whereabouts(comm, None)
         self._has_put_back = False  # True if the failed command had written something, and that has been put back.
         self._dealt = 0  # What `_digest_pieces` has found for this command, if it has been asked early.
@@ -145,7 +147,7 @@ class Applier:
         self.verdicts.note_change()
         self._prepare_solver(command)
         if rules.stages_writes and self._sets_plain_values(command):
-            self._handle(command, arrays, None, {}, is_promised=True)
+            self._handle(command, arrays, _PLAIN_SET, {}, is_promised=True)
             self._bindings.end_bounds()
             return self.react(command, _SET)
         self._whereabouts = Whereabouts(self._comm, firm)
@@ -177,12 +179,13 @@ class Applier:
 
     def may_try(self, command: Command) -> bool:
         """Whether it may be given to `try_out`, before the vote on it. The same on all ranks."""
-        if not command.key or not rules_of(command.format).puts_back or command.blob or command.key in self._holders:
+        if not command.key or command.blob or command.precedes or command.key in self._holders:
             return False
-        needs_others = command.surveyed or "ids" in command.args
-        return not command.precedes and not (
-            command.builtin and (needs_others or self._watched.get(_field_of(command)) == _REMOTE)
-        )
+        if command.builtin and (command.surveyed or "ids" in command.args):
+            return False
+        if command.builtin and self._remote and _field_of(command) in self._remote:
+            return False
+        return command.format == FORMAT or rules_of(command.format).puts_back
 
     def needs_vote(self, command: Command) -> bool:
         """Whether `run` would begin with one. The same on all ranks."""
@@ -190,38 +193,42 @@ class Applier:
             return not self._sets_plain_values(command)
         return command.checked or self._is_in_doubt(command)
 
-    def try_out(self, command: Command) -> Tried:
+    def try_out(self, command: Command) -> Trial:
         """Do as much of a command as can be taken back. It calls no collective."""
-        self._update_objects(command, rules_of(command.format))
+        bindings = self._bindings
+        if bindings.stale:
+            self._update_objects(command, rules_of(command.format))
         target = self.targets.get(command.key)
         is_missed = command.builtin and self._passes_by(target, command)
         if is_missed and not self._reactions.follow(command.effects):
-            return _PASSED_BY
+            return Trial(command, MISSED)
         self._begin(rules_of(command.format))
         self._prepare_solver(command)
         is_write = command.builtin and type(command.args.get("field")) is str
         if target is None:  # The holders of parameters must first tell this rank their values.
-            return Tried(_ABSENT) if is_write else _NOT_TRIED
+            return Trial(command, _ABSENT if is_write else None)
         if is_missed:
-            return _PASSED_BY
-        finding, staged = self._examine(command, (), True, {})
-        if finding.fate == "rejected":
-            return _NOT_TRIED
-        if not command.builtin:
-            return Tried(finding, hand_over=staged.commit) if staged else _CHECKED
-        if staged and not staged.writes:
-            return Tried(finding)
-        if is_write != isinstance(target, Fielded) or (isinstance(target, Fielded) and target.has_remote):
-            return _NOT_TRIED
+            return Trial(command, MISSED)
+        staged: Staged | None = _PLAIN_SET
+        if not self._sets_plain_values(command):
+            finding, staged = self._examine(command, (), True, {})
+            if finding.fate == "rejected":
+                return Trial(command)
+            if not command.builtin:
+                return Trial(command, finding, None, staged.commit) if staged else Trial(command, is_checked=True)
+            if staged and not staged.writes:
+                return Trial(command, finding)
+            if is_write != isinstance(target, Fielded) or (isinstance(target, Fielded) and target.has_remote):
+                return Trial(command)
         result = self._handle(command, (), staged, {}, False, originals := Originals())
-        self._bindings.end_bounds()
-        return Tried(None if result.fate == "failed" else result, originals)
+        bindings.end_bounds()
+        return Trial(command, None if result.fate == "failed" else result, originals)
 
     def note_declared(self, command: Command) -> None:
         """A vote has found that some rank has the command, as it was logged."""
         if len(self._found) > _FORMS_MAX:
             self._found.clear()
-        self._found.add(self._form_of(command))
+        self._found.add(command.key if self._is_first_attempt else self._form_of(command))
 
     def vet_action(self, parts: Sequence[Command], objection: str) -> Result | None:
         """Why a schedule can't be kept. `objection` is the same on all ranks. Collective."""
@@ -265,17 +272,16 @@ class Applier:
         if self._bindings.on_access and self._bindings.stale:
             self._dealt = self._digest_pieces()
 
-    @contextmanager
-    def _showing_held_back(self) -> Iterator[None]:
+    def _check(self, check: Callable[..., Any], target: Steerable, arguments: dict[str, Any]) -> Any:
         """A check sees the earlier calls in their queues, as if it ran alone. Nothing else can take them from there."""
         calls = self.held_back if self.held_back and self.rules.sees_earlier_changes else ()
-        for queue, arguments in calls:
-            queue.append(arguments)
+        for queue, earlier in calls:
+            queue.append(earlier)
         try:
-            yield
+            return check(target, **arguments)
         finally:
-            for queue, arguments in reversed(calls):
-                if queue and queue[-1] is arguments:
+            for queue, earlier in calls[::-1]:
+                if queue and queue[-1] is earlier:
                     queue.pop()
 
     def _prepare_solver(self, command: Command) -> None:
@@ -295,7 +301,8 @@ class Applier:
         args = command.args
         if not isinstance(target, Mesh) or "value" not in args or "ids" in args or type(args.get("region")) is not list:
             return False
-        return self._form_of(command) in self._found and target.lacks(args.get("field"), args["region"])
+        form = command.key if self._is_first_attempt else self._form_of(command)
+        return form in self._found and target.lacks(args.get("field"), args["region"])
 
     def _sets_plain_values(self, command: Command) -> bool:
         """Whether it is a set of parameters that can't fail, and so needs no word from the other ranks."""
@@ -343,7 +350,7 @@ class Applier:
         staged: Staged | None
         if not command.surveyed and self._passes_by(target, command):
             found: dict[str, Any] = {}
-            finding = _MISSED
+            finding = MISSED
             staged = UNTOUCHED
         else:
             found = self._consult(target, command)
@@ -403,8 +410,7 @@ class Applier:
             arguments = self._arguments(target, command, arrays)
             if (handler := target.handlers[command.name]).check:
                 cause = Cause.CHECK
-                with self._showing_held_back():
-                    pieces = handler.check(target, **arguments) if checking else None
+                pieces = self._check(handler.check, target, arguments) if checking else None
                 if checking and command.queued and handler.queue is not None:
                     self._checked[id(command)] = {CHECKED: pieces}
                     if not callable(pieces):
@@ -491,7 +497,8 @@ class Applier:
 
     def _note_vetted(self, command: Command, holder: int | None, watched: float) -> None:
         self.note_declared(command)
-        self._watched[_field_of(command)] = watched
+        self._watched[field := _field_of(command)] = watched
+        (self._remote.add if watched == _REMOTE else self._remote.discard)(field)
         if holder is None:
             self._holders.pop(command.key, None)
         else:
@@ -622,7 +629,7 @@ class Applier:
         originals = Originals() if puts_back or earlier else None
         edited = frozenset(self._bindings.edited)
         if staged is UNTOUCHED:
-            result = _MISSED
+            result = MISSED
         else:
             result = self._handle(command, arrays, staged, found, agreed is not None, originals)
         self._bindings.end_bounds()
@@ -667,6 +674,10 @@ class Applier:
             return _ABSENT
         self._bindings.keeper = originals
         try:
+            if staged is _PLAIN_SET:
+                assert isinstance(target, Parameters)
+                target.set_for_command(command.args)
+                return _SET
             if not staged:
                 arguments = self._arguments(target, command, arrays) | found | self._checked.get(id(command), {})
                 if not (command.builtin and isinstance(target, Fielded) and self.rules.vets_first):
@@ -689,7 +700,7 @@ class Applier:
             return self._failure(Cause.HANDLER, describe(failure))
         finally:
             self._bindings.keeper = None
-            if originals and self._bindings.on_access:
+            if originals and originals.writes and self._bindings.on_access:
                 guard(self._bindings, originals)
             self.verdicts.note_own_change()
 

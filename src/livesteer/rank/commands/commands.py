@@ -20,7 +20,7 @@ from collections import deque
 from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import nullcontext
 from functools import partial
-from itertools import islice, takewhile
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -66,7 +66,7 @@ from livesteer.rank.bindings.binding import Bindings, Stale
 from livesteer.rank.collectives.comm import Counting, Timed, anywhere, least_of
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands import needs
-from livesteer.rank.commands.applier import Applier, Arrays
+from livesteer.rank.commands.applier import Applier, Arrays, Trial
 from livesteer.rank.commands.out_of_turn import OutOfTurn
 from livesteer.rank.commands.outcomes import Outcomes
 from livesteer.rank.commands.overruns import Stopwatch
@@ -76,7 +76,7 @@ from livesteer.rank.commands.problem import Problem
 from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.saves import Saves
 from livesteer.rank.commands.schedules import Moment, Pace, Schedules, unpriced_handlers
-from livesteer.rank.commands.tentative import COMMANDS_MAX, Passed, Tentative
+from livesteer.rank.commands.tentative import COMMANDS_MAX, Tentative
 from livesteer.rank.commands.timeline import Timeline
 from livesteer.rank.commands.timings import Timings
 from livesteer.rank.commands.verdicts import Result, refusal
@@ -322,35 +322,44 @@ class Commands:
         self._plans.put_back_early()
         self.verdicts.note_own_change()
 
-    def choose(self, ready: int, may_meet: bool) -> tuple[list[Command], int]:
+    def choose(self, ready: int, may_meet: Callable[[], bool], has_needs: bool) -> tuple[list[Command], int, bool]:
         """For `end_step`: the entries up to `ready` that run before its reduction, and the last that it is to apply.
 
         Entries that need a collective of their own wait unless the ranks `may_meet`. Those that follow the last of them
         always wait, since they can ride in the next step's reduction. The answer is the same on all ranks.
+        Its last part is true if the last of the list runs a handler or a reaction.
         """
         applied = self.ledger.applied
         if self._attempt > 1:
             self._out_of_turn.find(ready)
-        if self.needs() & needs.BARS_RUNNING_FIRST:
-            return [], ready if may_meet else applied
-        first = self._sharing_a_vote(ready)
-        if not may_meet and first and self.runs_solver(first[-1]):
-            first.pop()
+            has_needs |= bool(self._out_of_turn.waiting)
+        if has_needs and self.needs() & needs.BARS_RUNNING_FIRST:
+            return [], ready if may_meet() else applied, False
+        first, runs_solver = self._sharing_a_vote(ready)
         last = applied + len(first)
-        if may_meet and last < ready:
+        if last == ready and not runs_solver:
+            return first, last, False
+        if not may_meet():
+            return (first[:-1], last - 1, False) if runs_solver else (first, last, False)
+        if last < ready:
             if self._repeats.steps or len(first) == COMMANDS_MAX:
-                return first, ready
+                return first, ready, runs_solver
             later = enumerate(islice(self._commands_until(ready), len(first), None), last + 1)
             meeting = [index for index, it in later if self.runs_solver(it) or not self._applier.may_try(it)]
             last = meeting[-1] if meeting else last if first else ready
-        return first, last
+        return first, last, runs_solver
 
-    def choose_ahead(self, ready: int, count: int) -> list[Command]:
+    def choose_ahead(self, ready: int, count: int, has_needs: bool) -> list[Command]:
         """Up to so many of this rank's entries after `ready`. One that is declared to have effects would be in vain."""
-        if self.needs() & needs.BARS_RUNNING_AHEAD:
+        if has_needs and self.needs() & needs.BARS_RUNNING_AHEAD:
             return []
-        commands = self._sharing_a_vote(min(self.ledger.have, ready + count), ready - self.ledger.applied)
-        return list(takewhile(lambda it: not self.runs_solver(it) and (it.queued or not it.effects), commands))
+        commands, runs_solver = self._sharing_a_vote(min(self.ledger.have, ready + count), ready - self.ledger.applied)
+        if runs_solver:
+            commands.pop()
+        for place, command in enumerate(commands):
+            if command.effects and not command.queued:
+                return commands[:place]
+        return commands
 
     def has_passed_up_to(self, last: int) -> bool:
         """Whether the entries up to `last` have been voted on, and need no further collective."""
@@ -374,7 +383,8 @@ class Commands:
         was_applying, self.applying = self.applying, True
         self._outcomes.start_timing()
         try:
-            may_run = was_applying or not self._due_actions()  # They come first, and this rank's time may show that.
+            # Actions come first, and this rank's time may show that one is due.
+            may_run = was_applying or not (self._schedules.waiting and self._due_actions())
             return _native.without_traps(self.tentative.run, (commands, self.ledger.applied, may_run, is_harmless))
         finally:
             self.applying = was_applying
@@ -610,7 +620,7 @@ class Commands:
         if ledger.applied >= last:
             return False
         if self._attempt > 1 and self._unseen_step > self._held_until:  # The first can't be behind a client.
-            self._held_until = repeats.held_until(ledger.pending[0])
+            self._held_until = repeats.held_until(ledger.applied + 1, decode_command(ledger.pending[0].body))
         return self._is_past(self._held_until)
 
     @property
@@ -690,23 +700,24 @@ class Commands:
 
     def _note_passed(self) -> bool:
         """The short way for new entries that have run, passed their vote and have no reaction. False if none has."""
-        tentative, ledger, timeline, reactions = self.tentative, self.ledger, self.timeline, self._reactions
-        first, closing = ledger.applied, self._closing
+        passed, ledger, timeline, reactions = self.tentative.passed, self.ledger, self.timeline, self._reactions
+        first = ledger.applied
         reactions.ignores_stop = False
-        while tentative.passed:
-            command, result, hand_over, cost_s = tentative.passed[0]
-            if result is None or (len(tentative.passed) == 1 and reactions.follow(command.effects)):
+        while passed:
+            trial = passed[0]
+            command, result = trial.command, trial.result
+            if result is None or (len(passed) == 1 and reactions.follow(command.effects)):
                 break
-            tentative.take()
+            self.tentative.take()
             index, _, digest = astuple(ledger.advance())
             self._names.append(name_of(client_in_log(command.user, command.client), command.seq))
-            if hand_over:
-                hand_over()
+            if trial.hand_over:
+                trial.hand_over()
             reactions.effects.update(("applied", *command.effects))
             if self._plans.held:
                 self._plans.note_run(command, result)
             receipt = Receipt(ENTRIES, index, index, short_hash(digest), timeline.step, timeline.time, *astuple(result))
-            receipt.closing, receipt.cost_s = closing, cost_s
+            receipt.closing, receipt.cost_s = self.phase is CLOSED, trial.cost_s
             self._fates.note(receipt)
         return ledger.applied > first
 
@@ -723,20 +734,23 @@ class Commands:
         """Run the next entries tentatively, if several of them would each need a vote. False if some rank stopped."""
         if last < self.ledger.applied + 2 and len(self._repeats.steps) < 2:
             return True
-        if sum(map(self._applier.needs_vote, commands := self._sharing_a_vote(last))) < 2:
+        if sum(map(self._applier.needs_vote, commands := self._sharing_a_vote(last)[0])) < 2:
             return True
         self.verdicts.note_change()
         return self.tentative.count(least_of(self._comm, *self.run_tentatively(commands)), self.ledger.have)[0]
 
-    def _sharing_a_vote(self, last: int, passed_over: int = 0) -> list[Command]:
-        """The next entries, as far as they are due and may be tried. Only the last may run a handler or a reaction."""
-        repeats = self._repeats
+    def _sharing_a_vote(self, last: int, passed_over: int = 0) -> tuple[list[Command], bool]:
+        """The next entries, as far as they are due and may be tried, and whether the last runs a handler or a reaction.
+
+        No other does.
+        """
+        repeats, commands = self._repeats, []
         if repeats.steps:
             count = repeats.succeeded_at(self.timeline.step, COMMANDS_MAX)
         else:
-            count = min(max(last - self.ledger.applied, 0), COMMANDS_MAX)
-        commands = []
-        for entry in islice(self.ledger.pending, passed_over, count):
+            count = min(last - self.ledger.applied, COMMANDS_MAX)
+        for place in range(passed_over, min(count, len(self.ledger.pending))):
+            entry = self.ledger.pending[place]
             command = decode_command(entry.body)
             if (
                 entry.index in self.payloads.skipped
@@ -745,12 +759,12 @@ class Commands:
                 or (command.spares and self._plans.in_the_way(command))
             ):
                 break
-            if self._attempt > 1 and not (repeats.steps or self._is_past(repeats.held_until(entry))):
+            if self._attempt > 1 and not (repeats.steps or self._is_past(repeats.held_until(entry.index, command))):
                 break
             commands.append(command)
             if self.runs_solver(command):
-                break
-        return commands
+                return commands, True
+        return commands, False
 
     def _react_to_series(self, coming: Command | None = None) -> None:
         """Run the reactions that series are owed, before the `coming` command.
@@ -781,7 +795,7 @@ class Commands:
         known = pace.step_s and first and first.step < self.timeline.step_before
         return not known and self._schedules.may_overload(pace)
 
-    def _apply_entry(self, overdue: bool = False, passed: Passed | None = None) -> Command | None:
+    def _apply_entry(self, overdue: bool = False, passed: Trial | None = None) -> Command | None:
         """Returns it, unless it is repeated at its saved step."""
         saved = self._repeats.take() if self._repeats.steps else None
         if saved and self._repeats.is_old_closing(saved) and saved.status != "skipped":
@@ -880,7 +894,7 @@ class Commands:
         self._outcomes.compare_with_log()
         self.pauses.paused &= not self._repeats.steps
 
-    def _finish(self, passed: Passed, saved: Outcome | None) -> Result:
+    def _finish(self, passed: Trial, saved: Outcome | None) -> Result:
         """Do what had to wait for the vote."""
         command = passed.command
         if passed.result is None:

@@ -17,13 +17,12 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from livesteer.model.entries import FATES, Command
 from livesteer.rank.collectives.failures import Failures
-from livesteer.rank.commands.applier import Applier, Tried
+from livesteer.rank.commands.applier import MISSED, Applier, Trial
 from livesteer.rank.commands.side_effects import SideEffects
 from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result
@@ -31,39 +30,38 @@ from livesteer.rank.commands.verdicts import Result
 COMMANDS_MAX = 256  # in one list
 _BYTES_MAX = 32 << 20  # A rank that keeps so much of what it has overwritten stops.
 # A vote is one of these, or else the place in FATES of how the command has ended here.
-UNABLE, STOPPED, _CHECKED = (
-    -3.0,
-    -2.0,
-    -1.0,
-)  # A rank has stopped at one that it was unable to do, or for other reasons.
+UNABLE, STOPPED = -3.0, -2.0  # A rank has stopped at one that it was unable to do, or for other reasons.
+_CHECKED = -1.0
 _VOTES = {fate: float(place) for place, fate in enumerate(FATES)}
-
-
-class Passed(NamedTuple):
-    """A command that the vote has let stand. It has no `result` if it has only been checked, and has yet to run."""
-
-    command: Command
-    result: Result | None
-    hand_over: Callable[[], object] | None  # It gives a request's arguments to the solver.
-    cost_s: float
+_DELETED = _VOTES["deleted"]
+_AGREED = {vote: Result(fate, True) for fate, vote in _VOTES.items()}  # for a rank that has had no part in a command
 
 
 class Tentative:
-    """`run` and then `count` fill `passed`, which the batch empties in the log's order with `take`."""
+    """`run` and then `count` fill `passed`, which the batch empties in the log's order with `take`.
+
+    One of those has no `result` if it has only been checked, and has yet to run.
+    """
+
+    __slots__ = (
+        *("_applier", "_count", "_done", "_failures", "_first", "_lap_s", "_may_run", "_shared", "_side_effects"),
+        *("has_written", "index", "passed", "stopped_at"),
+    )
 
     def __init__(self, applier: Applier, failures: Failures, lap_s: Callable[[], float]) -> None:
         self.index = 0  # The command with this index is running.
         self.stopped_at = 0  # Some rank has stopped at the command with this index, so it is to run alone.
-        self.passed: deque[Passed] = deque()
+        self.passed: deque[Trial] = deque()
+        self.has_written = False  # True if the list that awaits its vote has changed a cell or a parameter here.
         self._applier = applier
         self._failures = failures
         self._lap_s = lap_s
         self._side_effects = SideEffects()
-        self._commands: list[Command] = []
-        self._first = 0  # The first of those has this index.
+        self._count = 0  # That list has so many commands.
+        self._first = 0  # The first of them has this index.
         self._shared = 0  # So many of them are on every rank's list.
         self._may_run = True  # False once this rank has stopped.
-        self._done: deque[tuple[Tried, float]] = deque()  # Each one that this rank could take back, with its cost.
+        self._done: deque[Trial] = deque()  # This rank could take these back.
 
     def run(
         self, commands: list[Command], applied: int, may_run: bool, is_harmless: Callable[[], bool] | None = None
@@ -72,33 +70,32 @@ class Tentative:
 
         With `is_harmless` they run ahead. It is asked after each that has changed something here.
         """
-        if not self._commands:
+        applier, votes, kept_bytes = self._applier, [], 0
+        if not self._count:
             self._first, self._shared, self._may_run = applied + 1, 0 if is_harmless else len(commands), may_run
-            self._applier.held_back = []
-        first = self._first + len(self._commands)
-        self._commands += commands
-        votes = [STOPPED] * len(commands)
-        kept_bytes = 0
+            applier.held_back = []
         try:
-            for place, command in enumerate(commands):
-                self.index = first + place
+            for command in commands:
+                self.index = self._first + self._count
+                self._count += 1
                 if not self._may_run:
                     if not (command.builtin or command.queued):  # A handler's check may communicate.
-                        self._applier.try_out(command)
+                        applier.try_out(command)
+                    votes.append(STOPPED)
                     continue
-                tried = self._applier.try_out(command)
-                self._done.append((tried, self._lap_s()))
-                has_run = tried.result is not None
-                if has_run and is_harmless and tried.originals:
-                    has_run = self._side_effects.keep(tried.originals, is_harmless)
-                if has_run and tried.result:
-                    votes[place] = _VOTES[tried.result.fate]
-                elif tried.is_checked and not is_harmless:
-                    votes[place] = _CHECKED
-                elif tried.result is None and not tried.is_checked:
-                    votes[place] = UNABLE
-                kept_bytes += tried.originals.nbytes if tried.originals else 0
-                self._may_run = has_run and kept_bytes < _BYTES_MAX
+                self._done.append(trial := applier.try_out(command))
+                trial.cost_s = self._lap_s()
+                if trial.result is None:
+                    vote = UNABLE if not trial.is_checked else STOPPED if is_harmless else _CHECKED
+                elif trial.originals and is_harmless and not self._side_effects.keep(trial.originals, is_harmless):
+                    vote = STOPPED
+                else:
+                    vote = _VOTES[trial.result.fate]
+                votes.append(vote)
+                if trial.originals:
+                    self.has_written = True
+                    kept_bytes += trial.originals.nbytes
+                self._may_run = vote > _CHECKED and kept_bytes < _BYTES_MAX
         finally:
             self.index = 0
         return votes
@@ -108,24 +105,26 @@ class Tentative:
 
         Returns whether the list that all ranks share has stood whole, and whether this rank had nothing to take back.
         """
-        if not self._commands:
+        if not self._count:
             return True, True
-        commands, self._commands = self._commands[: frontier + 1 - self._first], []
-        for command, vote, (tried, cost_s) in zip(commands, votes, self._done, strict=False):
-            if vote <= STOPPED or vote >= _VOTES["deleted"]:
+        passed, self._count, self.has_written = self.passed, 0, False
+        for trial in self._done:
+            vote = votes[len(passed)]
+            if not STOPPED < vote < _DELETED or self._first + len(passed) > frontier:
                 break
-            self._applier.note_declared(command)
+            passed.append(trial)
+            self._applier.note_declared(trial.command)
             if vote == _CHECKED:
-                self.passed.append(Passed(command, None, None, cost_s))
+                trial.result = trial.hand_over = None
                 break
-            assert tried.result
-            result = replace(tried.result, fate=FATES[int(vote)], decided=True)
-            self.passed.append(Passed(command, result, tried.hand_over, cost_s))
-        if not (is_whole := len(self.passed) >= self._shared):
-            self.stopped_at = self._first + len(self.passed)
-        return is_whole, not self._take_back(len(self.passed))
+            assert trial.result
+            agreed = _AGREED[vote]
+            trial.result = agreed if trial.result is MISSED else replace(trial.result, fate=agreed.fate, decided=True)
+        if not (is_whole := len(passed) >= self._shared):
+            self.stopped_at = self._first + len(passed)
+        return is_whole, not self._take_back(len(passed))
 
-    def take(self) -> Passed:
+    def take(self) -> Trial:
         """The first of those that have passed. It can no longer be taken back."""
         self._done.popleft()
         return self.passed.popleft()
@@ -133,14 +132,14 @@ class Tentative:
     def take_back(self) -> None:
         """All that have not been taken."""
         self.passed.clear()
-        self._commands = []
+        self._count, self.has_written = 0, False
         self._take_back(0)
 
     def _take_back(self, kept: int) -> bool:
         """True if anything had been written."""
         has_written, self._applier.held_back = False, None
         while len(self._done) > kept:
-            if originals := self._done.pop()[0].originals:
+            if originals := self._done.pop().originals:
                 has_written = True
                 self.put_back(originals)
         return has_written

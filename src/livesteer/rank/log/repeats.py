@@ -19,9 +19,8 @@ from itertools import islice
 
 from livesteer.compat.entries import with_fields
 from livesteer.compat.rules import Rules
-from livesteer.model.entries import RAN, Branching, Entry, Outcome, Script, held_until
+from livesteer.model.entries import RAN, Branching, Command, Outcome, Script, held_until
 from livesteer.model.errors import UsageError
-from livesteer.rank.log.ledger import decode_command
 
 FINAL = ("rejected", "deleted", "cancelled")  # a client has been told that it never applies
 SUCCEEDED = ("applied", "partial", "missed")
@@ -69,9 +68,9 @@ class Repeats:
             self._awaited.pop()
         return self._awaited[-1][0] if self._awaited else -math.inf
 
-    def held_until(self, entry: Entry) -> float:
+    def held_until(self, index: int, command: Command) -> float:
         """An entry that has no saved step comes after this one, which its sender may have seen."""
-        after_step, held = decode_command(entry.body).after_step, held_until(self.holds, entry.index)
+        after_step, held = command.after_step, held_until(self.holds, index)
         return max(-math.inf if after_step is None else after_step, held if held >= 0 else -math.inf)
 
     def note_run(self, index: int) -> None:

@@ -85,6 +85,16 @@ class Parameters(Steerable):
             bindings.voter.assigned = True
         self._store(name, value)
 
+    def set_for_command(self, values: dict[str, Any]) -> None:
+        """All that the built-in `set` has to do with numbers and text."""
+        bindings = self._publisher.bindings
+        bindings.handling = True
+        try:
+            for name, value in values.items():
+                self[name] = value
+        finally:
+            bindings.handling = False
+
     def force(self, name: str, value: float) -> None:
         """Assign a series' value with no command. `on_access` can't undo that either."""
         self[name] = value
