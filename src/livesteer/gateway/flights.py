@@ -283,6 +283,8 @@ class Flights:
             answer = tally.answers[item.number]
             needed = item.plan.needed
             if answer and answer.error:
+                if flight.builtin and batches.is_crowded_out(answer):  # Its plans have shown that it fits alone.
+                    raise TooSoon(f"other queries have filled a node's answers to that step: {answer.error}")
                 raise node_error(answer.error)
             if not answer or needed is None or answer.area < needed or item.key in run_state.overlapping:
                 proved = False

@@ -170,6 +170,11 @@ def too_large(size: int, limit: int) -> str:
     return f"the answers would take {size} bytes, over the limit of {limit} ({limit >> 20} MiB); ask for less at once"
 
 
+def is_crowded_out(answer: Answer) -> bool:
+    """Whether it is an error because the answers to all of its batch would not go in one message."""
+    return f"over the limit of {BATCH_BYTES_MAX}" in answer.error
+
+
 def condense(path: str, plan: Plan, answer: Answer) -> None:
     """Make what has come so far as small as its view's `merge` can. Raises whatever that does."""
     if len(answer.partials) > 1 and not isinstance(view := load_view(path), PartsView):
