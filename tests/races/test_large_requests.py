@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import sys
 
 import numpy as np
@@ -9,13 +10,17 @@ import pytest
 
 from livesteer import BadRequest
 from livesteer.client import branches
+from livesteer.front import text
 from livesteer.gateway.bodies import BodyEncoder
 from livesteer.log.footprints import Search
 from livesteer.model.entries import CANCEL, Command, Entry, chain
 from livesteer.model.monitors import Monitors
 from livesteer.rank.log import ledger
-from livesteer.wire import codec
+from livesteer.views import batch
+from livesteer.wire import api, codec
 from tests.simulator.seams import watch
+from tests.simulator.toy import PATCHES
+from tests.support.races.plain_http import Curl
 
 
 def checked(user, add):
@@ -63,11 +68,85 @@ def test_a_search_keeps_no_name_that_it_was_given():
     assert sys.getrefcount(name) == count
 
 
-def test_a_rank_finds_a_cancellation_without_going_through_its_backlog(monkeypatch):
-    held, digest, looks = ledger.Ledger(0, b"", bool), b"", []
+def test_a_rank_finds_a_cancellation_without_going_through_its_backlog():
+    held, digest = ledger.Ledger(0, b"", bool), b""
     for index in range(1, 501):
         body = codec.encode(Command("", CANCEL, {"index": 1}) if index == 300 else Command("row#0", "stir", {}))
         digest = chain(digest, body)
         assert held.take([Entry(index, body, digest)])
-    monkeypatch.setattr(ledger, "may_be_urgent", looks.append)
-    assert held.holds_cancellation(300) and not held.holds_cancellation(299) and not looks
+    held.pending.clear()
+    assert held.holds_cancellation(300) and not held.holds_cancellation(299)
+
+
+def polygons(count, corners):
+    turns = np.linspace(0, 2 * np.pi, corners, endpoint=False)
+    rings = [np.column_stack([2 + it / 100 + 0.4 * np.cos(turns), 0.5 + 0.4 * np.sin(turns)]) for it in range(count)]
+    regions = [{"type": "Polygon", "coordinates": [[*it.tolist(), it[0].tolist()]]} for it in rings]
+    return [("row", "add", {"field": "level", "value": 0, "region": it}) for it in regions]
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_each_command_of_a_long_group_is_checked_once_in_a_turn_of_its_own(boot, is_scheduled):
+    world, turns, group = boot(), [], polygons(40, 30)
+
+    def note_turn(*_):
+        turns.append("command")
+        world.scheduler.running.call_soon(turns.append, "other")
+
+    async def send(run):
+        first = run.schedule(group, at_step=10**6) if is_scheduled else run.command_all(group)
+        return [it.index for it in await asyncio.gather(first, run.pause())]
+
+    with watch(BodyEncoder, "_for_object", before=note_turn):
+        assert world.user("ann").call(send) == [1, 2]
+    assert turns == ["command", "other"] * 40
+
+
+def test_a_long_group_is_checked_again_if_its_object_changes_meanwhile(boot):
+    world, looks = boot(), []
+    run_state = world.roles["gateway0"].run_state
+
+    def forget_the_mesh(*_):
+        looks.append(1)
+        if len(looks) == 40:
+            world.scheduler.running.call_soon(setattr, run_state, "specs", {})
+
+    with watch(BodyEncoder, "_for_object", before=forget_the_mesh), pytest.raises(BadRequest, match="command 1 of 40"):
+        world.user("ann").call(lambda run: run.command_all(polygons(40, 30)))
+
+
+def test_a_group_is_refused_as_soon_as_it_is_too_large_for_an_entry(boot):
+    world, looks = boot(), []
+    with (
+        watch(BodyEncoder, "_for_object", before=lambda *_: looks.append(1)),
+        pytest.raises(BadRequest, match="limit is 262144"),
+    ):
+        world.user("ann").call(lambda run: run.command_all(polygons(200, 400)))
+    assert len(looks) < 50
+
+
+def test_a_long_history_is_made_into_json_over_many_turns(boot):
+    world, turns = boot(), []
+    user = world.user("ann").ready()
+    for _ in range(3):
+        user.call(lambda run: run.command_all(polygons(10, 100)))
+
+    def note_turn(value, *_):
+        if type(value) is api.Record:
+            turns.append("record")
+            world.scheduler.running.call_soon(turns.append, "other")
+
+    with watch(text, "plain", before=note_turn):
+        answer = Curl(world).get(0, "/api/history")
+    assert [it["index"] for it in answer["records"]] == [1, 2, 3] and turns == ["record", "other"] * 3
+
+
+def test_a_query_that_others_crowd_out_of_a_nodes_message_is_asked_again(boot, monkeypatch):
+    async def ask(run):
+        regions = [(it / 100, 0, PATCHES, 1) for it in range(8)]
+        return await asyncio.gather(*[run["row"].window("level", region=it, shape=(1, 64)) for it in regions])
+
+    monkeypatch.setattr(batch, "BATCH_BYTES_MAX", 1500)
+    world = boot(lane="boundary", nodes=1, ranks=1, stations=1)
+    assert all(it.complete for it in world.user("ann").call(ask))
+    assert world.roles["gateway0"].counters["queries_retried"]

@@ -29,6 +29,7 @@ from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauth
 from livesteer.model.spec import Param
 from livesteer.wire import api
 
+_TURN_BYTES = 16 << 10
 OBJECT = "/api/objects/{object:[^/]+}"  # The default pattern would not match a name with a brace.
 BINARY = "application/octet-stream"
 JSON = "application/json"
@@ -288,7 +289,20 @@ async def ask(request: web.Request, message: Any, options: Options) -> Any:
 async def json_response(request: web.Request, value: Any) -> web.StreamResponse:
     if isinstance(value, api.Failure):
         return failure_response(value)
+    if isinstance(value, api.Records):
+        return await stream_json(request, text.fields(value) | {"records": await _in_turns(value.records)})
     return await stream_json(request, text.fields(value) if isinstance(value, api.Message) else value)
+
+
+async def _in_turns(records: list[api.Record]) -> list[msgspec.Raw]:
+    """Each one's JSON. A page of the history takes half a second, so other clients are served in between."""
+    made, size = [], 0
+    for record in records:
+        made.append(msgspec.Raw(text.to_json(record)))
+        if (size := size + len(made[-1])) > _TURN_BYTES:
+            size = 0
+            await asyncio.sleep(0)
+    return made
 
 
 async def stream_json(

@@ -20,6 +20,7 @@ from livesteer.wire import api
 ALIGNMENT = 8
 SLICE_ITEMS = 16384  # about half a millisecond of encoding
 _ODD_WORDS = np.array([b'"NaN"', b'"Infinity"', b'"-Infinity"'], object)
+_AS_THEY_ARE = frozenset([str, int, bool, type(None)])
 _GAP = b"\0"  # which JSON holds only as an escape
 _STAMP = b'{"id":%-20d,"skipped":%-20d,'  # Its width is fixed, so that what follows is the same for every subscriber.
 _STAMP_BYTES = len(_STAMP % (0, 0))
@@ -27,6 +28,8 @@ _STAMP_BYTES = len(_STAMP % (0, 0))
 
 def plain(value: Any, on_array: Callable[[np.ndarray], Any]) -> Any:
     """Dicts, lists and scalars that JSON can hold, with each array replaced by what `on_array` makes of it."""
+    if type(value) in _AS_THEY_ARE:
+        return value
     if isinstance(value, float):
         return float(value) if math.isfinite(value) else _spell(value)
     if isinstance(value, dict):

@@ -5,8 +5,10 @@ from __future__ import annotations
 import asyncio
 import math
 import time
+from collections.abc import Sequence
+from contextlib import suppress
 from copy import copy
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -47,7 +49,8 @@ from livesteer.model.entries import (
 )
 from livesteer.model.errors import BadRequest, Unauthorized
 from livesteer.model.footprint import may_meet_forcings
-from livesteer.model.monitors import Monitors
+from livesteer.model.monitors import Monitor, Monitors
+from livesteer.model.spec import ObjectSpec
 from livesteer.model.units import units_of
 from livesteer.wire import api, blobs, codec
 
@@ -55,13 +58,43 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _Args = TypeVar("_Args", bound=Struct)
+_LONG_GROUP_BYTES = 8 << 10  # A longer one may take a tenth of a second to check, if its regions are polygons.
 _PAUSING: dict[str, Any] = {PAUSE: api.Pause, ADVANCE: api.Advance, PROCEED: api.Proceed}
+
+
+class _Checked(NamedTuple):
+    """The first commands of a group, as they were found by these declarations and definitions."""
+
+    calls: list[api.Call]
+    specs: dict[str, ObjectSpec]
+    definitions: Sequence[Monitor]
+    parts: list[Command]
 
 
 class BodyEncoder:
     def __init__(self, log: CommandLog, run_state: RunState, blobs: BlobStore, bills: CommandBills) -> None:
         self._log, self._run_state, self._blobs, self._bills = log, run_state, blobs, bills
         self._has_arrays = True  # Those of additions stay with their client, which checks their values itself.
+        self._ahead: _Checked | None = None  # `check_ahead` leaves it for the `make` that follows.
+
+    def is_long_group(self, request: api.Submit) -> bool:
+        is_group = not (request.object or request.uploads or request.void) and request.command in (GROUP, SCHEDULE)
+        return is_group and len(codec.encode(request.args)) > _LONG_GROUP_BYTES
+
+    async def check_ahead(self, request: api.Submit) -> None:
+        """Check a group's commands, each in a turn of the loop. It refuses nothing, and `make` must follow at once."""
+        run_state, size = self._run_state, 0
+        call = api.Call("", request.command, request.args, request.incarnation)
+        with suppress(BadRequest):
+            call = _within(call, _read(call, api.Schedule).action) if call.command == SCHEDULE else call
+            checked = _Checked(_calls_of(call), run_state.specs, run_state.expected_monitors().of(DEFINE), [])
+            try:
+                for it in checked.calls:
+                    checked.parts.append(self._for_object(it, []))
+                    size = _size_with(size, checked.parts[-1])
+                    await asyncio.sleep(0)
+            finally:
+                self._ahead = checked
 
     def make(self, user: str, request: api.Submit) -> tuple[Command, bytes]:
         if self._log.sealed:
@@ -119,7 +152,7 @@ class BodyEncoder:
         if call.object:
             return self._for_object(call, uploads)
         if call.command == GROUP:
-            return self._group([_within(call, it) for it in _read(call, api.Group).commands], uploads)
+            return self._group(_calls_of(call), uploads)
         if call.command == FOLLOW:
             return control.follow(self._run_state, self._blobs, _read(call, api.Follow), call.incarnation, uploads)
         if call.command == SCHEDULE:
@@ -166,17 +199,26 @@ class BodyEncoder:
     def _group(self, calls: list[api.Call], uploads: list[Blob]) -> Command:
         """An upload's `param` is its command's place from 0, a dot, and the name."""
         parts: list[Command] = []
+        known, size = self._checked_ahead(calls), 0
         for place, call in enumerate(calls):
             prefix = f"{place}."
             own = [replace(it, param=it.param.removeprefix(prefix)) for it in uploads if it.param.startswith(prefix)]
             try:
-                parts.append(self._for_object(call, own))
+                parts.append(known[place] if place < len(known) and not own else self._for_object(call, own))
+                size = _size_with(size, parts[-1])
             except BadRequest as error:
                 raise BadRequest(f"command {place + 1} of {len(calls)}: {error}") from None
         command = Command("", GROUP, {}, parts=tuple(parts))
         if len(command.uploads) != len(uploads):
             raise BadRequest("an upload belongs to none of the commands")
         return command
+
+    def _checked_ahead(self, calls: list[api.Call]) -> list[Command]:
+        """What `check_ahead` has made of the first of these, if nothing has changed that it went by."""
+        ahead, self._ahead, run_state = self._ahead, None, self._run_state
+        if not ahead or ahead.specs is not run_state.specs or codec.encode(ahead.calls) != codec.encode(calls):
+            return []
+        return ahead.parts if ahead.definitions == run_state.expected_monitors().of(DEFINE) else []
 
     def _kept_view(self, call: api.Call) -> Command:
         if len(self._log.with_orders) >= defining.LOGGED_MAX:
@@ -198,6 +240,17 @@ class BodyEncoder:
         action = self._command(schedule.action, uploads)
         cost_us = self._bills.action_us(action)
         return Command("", SCHEDULE, moment, parts=(replace(action, cost_us=cost_us),))
+
+
+def _calls_of(group: api.Call) -> list[api.Call]:
+    return [_within(group, it) for it in _read(group, api.Group).commands]
+
+
+def _size_with(size: int, part: Command) -> int:
+    """Of a group so far. It raises once no entry could hold that, so that the rest need not be checked."""
+    if (size := size + len(codec.encode(part))) > ENTRY_BYTES_MAX:
+        raise BadRequest(f"the group takes {size} bytes up to here, and the limit is {ENTRY_BYTES_MAX}")
+    return size
 
 
 def _within(outer: api.Call, call: api.Call) -> api.Call:

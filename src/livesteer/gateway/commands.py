@@ -44,7 +44,7 @@ class Commands:
         tickets: Tickets,
     ) -> None:
         self.bills = bills = CommandBills(cluster, run_state)
-        self._bodies = BodyEncoder(log, run_state, blobs, bills)
+        self.bodies = BodyEncoder(log, run_state, blobs, bills)
         self._tickets = tickets
         self._log = log
         self._run_state = run_state
@@ -82,7 +82,7 @@ class Commands:
             if objection := objection or request.objection:
                 raise BadRequest(objection)
             self._check_basis(request)
-            made = self._bodies.make(caller.user, request)
+            made = self.bodies.make(caller.user, request)
             if (branching := self._log.branching) and not branching.takes_over:
                 self._recorder.refuse_if_late(made[0])
             command, body = made
@@ -139,7 +139,7 @@ class Commands:
     async def additions(self, caller: Caller, request: api.CheckAdditions) -> api.Additions:
         if not caller.can_steer:
             raise Unauthorized(f"the token of {caller.user} may watch, but not make a branch")
-        return api.Additions(request.id, await self._bodies.additions(caller.user, request.additions))
+        return api.Additions(request.id, await self.bodies.additions(caller.user, request.additions))
 
     def _expect_monitor(self, name: tuple[str, int], command: Command, respond: Respond) -> Respond:
         """Its sender's next command may count on it, without waiting for its ack."""

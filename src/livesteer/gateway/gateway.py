@@ -178,6 +178,8 @@ class Gateway:
                 elif caller.can_steer and defining.wants_trial(run_state, request):
                     trial = defining.time_view(run_state, self.queries.submit, caller, request)
                     self.spawn(self._submit_after(trial, caller, request, respond))
+                elif caller.can_steer and self.commands.bodies.is_long_group(request):
+                    self.spawn(self._submit_after(self.commands.bodies.check_ahead(request), caller, request, respond))
                 else:
                     self.commands.submit(caller, request, respond)
             else:

@@ -21,7 +21,7 @@ from livesteer.model.view import Plan, View
 from livesteer.wire import codec
 
 _USER_SHARE, _ALL_SHARE = 0.3, 0.5
-_SAVED_S = 0.2  # Time in which nothing was planned counts up to this.
+_SAVED_S = 0.1  # Time in which nothing was planned counts up to this.
 _KEPT_BYTES_MAX = 8 << 20  # of the arguments. Their plans are a few times as large.
 _ALL = object()
 

@@ -33,9 +33,15 @@ def account(spec: ObjectSpec, args: dict[str, Any], held: Iterable[bytes], whole
     """Refuses ids that no node holds, or gives the result that lists them. A silent node may hold any of them."""
     if args.get("ids") is None or not whole:
         return {}
-    unknown = np.setdiff1d(args["ids"], np.frombuffer(b"".join(held), np.int64))
+    unknown = _without(np.sort(args["ids"]), np.sort(np.frombuffer(b"".join(held), np.int64)))
     if args["allow_unknown"]:
         return {"unknown_ids": unknown}
     if len(unknown):
         raise BadRequest(f"{lacks_ids(spec.name, unknown)}; to ask about the others, pass allow_unknown=True")
     return {}
+
+
+def _without(asked: np.ndarray, held: np.ndarray) -> np.ndarray:
+    """As `np.setdiff1d` of sorted arrays. That hashes, and holds a gateway for over 100 ms at the limit of ids."""
+    lacking = asked[held.searchsorted(asked, "left") == held.searchsorted(asked, "right")]
+    return np.delete(lacking, np.flatnonzero(lacking[1:] == lacking[:-1]))
