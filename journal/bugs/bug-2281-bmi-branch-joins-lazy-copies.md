@@ -13,3 +13,5 @@ A model found it, and release 0.3.0 has it too. A model kept `before = table["le
 **Test.** `test_a_lazy_copy_of_a_table_parts_from_it_as_it_would_have` failed before.
 
 **Cost.** The branch keeps the saved values of such tables in memory. Saving reads pandas' private `_mgr`, and if that changes the save fails with a message.
+
+**Old checkpoints.** The loader now sees each table, so it could give every one a sharer. But an old file shows only that memory was shared. Two tables that were made from one array with `copy=False` look just like a lazy copy, and would then be parted. That trades one wrong answer for another, so it was not built.
