@@ -101,7 +101,12 @@ class Flights:
         if not leader or not leader.tally or len(leader.followers) >= FOLLOWERS_MAX or flight.losses > leader.losses:
             return None
         tally = leader.tally
-        return leader if tally.serial == mark.serial and (mark.serial > 0 or not tally.mark) else None
+        may_share = mark.serial > 0 or (not tally.mark and self._outlasts(leader, flight))
+        return leader if tally.serial == mark.serial and may_share else None
+
+    def _outlasts(self, leader: Flight, follower: Flight) -> bool:
+        """Whether it will wait for the ranks' next answers. If it gave up sooner, its followers would miss those."""
+        return leader.deadline >= min(follower.deadline, self._clock() + self._run_state.gap_s)
 
     def launch(self, flights: list[Flight], mark: tree.Mark) -> None:
         """Send these in one batch. One that is `slow` must be alone, if it is for the agents."""
