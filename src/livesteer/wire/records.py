@@ -72,6 +72,10 @@ class Sealer(_Cipher):
             lot += self._record(small)
         yield lot
 
+    def seal_small(self, plain: Any) -> bytes:
+        """The same for a few bytes, which most writes are."""
+        return b"".join(self._record(plain))
+
     def _record(self, plain: Any) -> tuple[bytes, bytes]:
         nonce = self._next_nonce()
         sealed = self._aead.encrypt(nonce, plain, None)

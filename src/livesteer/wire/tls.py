@@ -65,6 +65,8 @@ class Tls(asyncio.Protocol, asyncio.Transport):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        # Each write asks both, and a call of our own would cost more than the answer.
+        vars(self).update(is_closing=transport.is_closing, get_write_buffer_size=self._transport.get_write_buffer_size)
         self._shake_hands()
 
     def data_received(self, data: bytes) -> None:
@@ -96,7 +98,10 @@ class Tls(asyncio.Protocol, asyncio.Transport):
             self._opened.exception()  # whoever waited may have given up
 
     def write(self, data: Any) -> None:
-        self.writelines((data,))
+        if not self._sealer or len(data) >= _RECORD_BYTES:
+            self.writelines((data,))
+        elif not self._transport.is_closing():
+            self._transport.write(self._sealer.seal_small(data))
 
     def writelines(self, list_of_data: Iterable[Any]) -> None:
         if self._transport.is_closing():
@@ -133,17 +138,11 @@ class Tls(asyncio.Protocol, asyncio.Transport):
     def abort(self) -> None:
         self._transport.abort()
 
-    def is_closing(self) -> bool:
-        return self._transport.is_closing()
-
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
         self._inner, self._buffered = protocol, isinstance(protocol, asyncio.BufferedProtocol)
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         return self._tls.context if name == "sslcontext" else self._transport.get_extra_info(name, default)
-
-    def get_write_buffer_size(self) -> int:
-        return self._transport.get_write_buffer_size()
 
     def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
         self._transport.set_write_buffer_limits(high, low)
