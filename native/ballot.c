@@ -74,13 +74,6 @@ typedef struct {
 INLINE Range only(double value) { return (Range){value, -value}; }
 INLINE bool differs(Range range) { return range.least != -range.most; }
 
-static int tell(Votes *it, PyObject *method, PyObject *argument) {
-    PyObject *args[] = {(PyObject *)it, argument};
-    PyObject *result = method ? PyObject_VectorcallMethod(method, args, argument ? 2 : 1, NULL) : NULL;
-    Py_XDECREF(result);
-    return result ? 0 : -1;
-}
-
 static PyObject *watch(Votes *it, PyObject *args) {
     PyObject *sensor, *ballot, *views;
     if (!PyArg_ParseTuple(args, "O!O!O!", &sums_type, &sensor, &frontier_type, &ballot, &PyTuple_Type, &views)) return NULL;
@@ -96,10 +89,8 @@ static PyObject *watch(Votes *it, PyObject *args) {
     if (!it->gateway && !(it->gateway = PyMem_Calloc(gateways + 1, sizeof(Gateway)))) return PyErr_NoMemory();
     for (long at = 0; at < WATCHED + gateways; at++) {
         void *start = PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(views, at))->buf;
-        if (at < WATCHED)
-            it->at[at] = start;
-        else
-            it->gateway[at - WATCHED].newest = start;
+        if (at < WATCHED) it->at[at] = start;
+        else it->gateway[at - WATCHED].newest = start;
     }
     it->gateways = gateways, it->marks = PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(views, VOTED))->len / 8;
     Py_XSETREF(it->sensor, (Sums *)Py_NewRef(sensor));
@@ -135,18 +126,17 @@ static void count_batches(Votes *it, const Range *votes, double now) {
 
 static PyObject *take_in(Votes *it, PyObject *unused) {
     if (!it->views) return malformed(), NULL;
-    if (WORD(STAGED) > HELD_UP_TO && tell(it, NAME("_take_staged"), NULL)) return NULL;
-    return PyBool_FromLong(HELD_UP_TO > it->ballot->frontier);
+    if (WORD(STAGED) > HELD_UP_TO) TELL(it, _take_staged);
+    return FAILED ? NULL : PyBool_FromLong(HELD_UP_TO > it->ballot->frontier);
 }
 
 static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
     if (given != 4 || !it->views) return malformed(), NULL;
-    double value = PyFloat_AsDouble(args[0]), now, times[TIMES];
-    if (PyErr_Occurred()) return NULL;
-    double place = PyFloat_AsDouble(args[1]) * HABITS + PyLong_AsLong(args[2]);
-    if (PyErr_Occurred() || sums_now(it->sensor, &now)) return NULL;
-    if (WORD(STAGED) > HELD_UP_TO && tell(it, NAME("_take_staged"), NULL)) return NULL;
-    if (sums_cast(it->sensor, now, times)) return NULL;
+    double value = number_of(Py_NewRef(args[0])), step = number_of(Py_NewRef(args[1])), now, times[TIMES];
+    double place = step * HABITS + number_of(Py_NewRef(args[2]));
+    if (FAILED || sums_now(it->sensor, &now)) return NULL;
+    if (WORD(STAGED) > HELD_UP_TO) TELL(it, _take_staged);
+    if (FAILED || sums_cast(it->sensor, now, times)) return NULL;
     Words *words = it->at[WORDS];
     WORD(VOTING) = 1;
     it->reductions++;
@@ -159,9 +149,9 @@ static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
     words->persistent = it->persistent;
     for (int at = 0; at < TIMES; at++) words->times[at] = -times[at];
     TELL(it->ballot, cast);
-    if (FAILED) return NULL;
     if (HAS_NEWS_OF_ENTRIES) WORD(HAVE) = HELD_UP_TO;
-    if (words->news && tell(it, NAME("_cast_news"), NULL)) return NULL;
+    if (words->news) TELL(it, _cast_news);
+    if (FAILED) return NULL;
     words->call = -(WORD(CALLS) != it->calls || sums_has_waited_long(it->sensor));
     cast_batches(it, words->batches, now);
     return sums_add_quick(it->sensor, now) ? NULL : Py_NewRef(Py_None);
@@ -173,9 +163,9 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     Sums *sensor = it->sensor;
     double times[TIMES];
     if (in_step == Py_True && sums_leave(sensor)) return NULL;
-    bool apart = differs(words->ending) || differs(words->place) || differs(words->shown);
+    if (differs(words->ending) || differs(words->place) || differs(words->shown)) TELL(it, _refuse);
     for (int at = 0; at < TIMES; at++) times[at] = -words->times[at];
-    if ((apart && tell(it, NAME("_refuse"), NULL)) || sums_count(sensor, times)) return NULL;
+    if (FAILED || sums_count(sensor, times)) return NULL;
     count_batches(it, words->batches, sensor->cast_at);
     sensor->slack_s += in_step == Py_True ? sensor->left_at - sensor->cast_at : times[BUSY] - sensor->busy_s;
     if (in_step != Py_True) { /* Ranks within a few delays of the last may yet pass theirs on to it. */
@@ -190,12 +180,10 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     if (FAILED) return NULL;
     if (has_entries) WORD(HELD_ANYWHERE) = it->ballot->highest, WORD(FORKED) = it->ballot->forked;
     it->called |= words->call < 0 || sums_is_due(sensor, it->due_s);
-    if (words->kept > it->proved) {
-        it->proved = words->kept;
-        if (tell(it, NAME("_prove"), NULL)) return NULL;
-    }
+    if (words->kept > it->proved) it->proved = words->kept, TELL(it, _prove);
     bool is_second_over = floor(sensor->elapsed_s) > floor(sensor->elapsed_s - times[SINCE]);
-    if (is_second_over && in_step == Py_True && !it->called && sensor->ballots && tell(it, NAME("_glance"), NULL)) return NULL;
+    if (is_second_over && in_step == Py_True && !it->called && sensor->ballots) TELL(it, _glance);
+    if (FAILED) return NULL;
     WORD(VOTING) = 0;
     WORD(BALLOTS) += 1; /* the agent's sign of life */
     return PyFloat_FromDouble(words->value > -INFINITY ? words->value : NAN);
@@ -221,7 +209,8 @@ static PyObject *count_rest(Votes *it, PyObject *unused) {
     double times[TIMES];
     if (sums_leave(sensor)) return NULL;
     for (int at = 0; at < TIMES; at++) times[at] = -words->times[at];
-    if ((differs(words->ending) && tell(it, NAME("_refuse_rest"), NULL)) || sums_count(sensor, times)) return NULL;
+    if (differs(words->ending)) TELL(it, _refuse_rest);
+    if (FAILED || sums_count(sensor, times)) return NULL;
     sensor->slack_s += sensor->left_at - sensor->cast_at;
     WORD(VOTING) = 0;
     return PyFloat_FromDouble(words->value > -INFINITY ? words->value : NAN);
@@ -245,19 +234,16 @@ static PyObject *close_batches(Votes *it, PyObject *unused) {
 }
 
 static PyObject *take_batches(Votes *it, PyObject *unused) {
-    PyObject *list = PyList_New(0);
+    HELD list = PyList_New(0);
     it->asked = false;
-    for (long number = 0; list && number < it->gateways; number++) {
+    for (long number = 0; !FAILED && number < it->gateways; number++) {
         Gateway *own = &it->gateway[number];
-        if (own->now > own->answered) {
-            PyObject *item = Py_BuildValue("lLL", number, (long long)own->answered + 1, (long long)own->now);
-            if (!item || PyList_Append(list, item)) Py_CLEAR(list);
-            Py_XDECREF(item);
-        }
-        own->answered = own->now;
-        it->asked |= own->chosen > own->now;
+        long first = own->answered + 1, last = own->now;
+        HELD item = first <= last ? Py_BuildValue("lll", number, first, last) : NULL;
+        if (item) PyList_Append(list, item);
+        own->answered = own->now, it->asked |= own->chosen > own->now;
     }
-    return list;
+    return FAILED ? NULL : Py_NewRef(list);
 }
 
 static int traverse(Votes *it, visitproc visit, void *arg) {
@@ -275,12 +261,6 @@ static void release(Votes *it) {
     Py_TYPE(it)->tp_free(it);
 }
 
-static PyMethodDef methods[] = {
-    METHOD(cast, METH_FASTCALL),  METHOD(close_batches, METH_NOARGS), METHOD(count, METH_O),
-    METHOD(note_publish, METH_FASTCALL), METHOD(take_batches, METH_NOARGS),  METHOD(watch, METH_VARARGS),
-    METHOD(cast_rest, METH_FASTCALL), METHOD(count_rest, METH_NOARGS), METHOD(take_in, METH_NOARGS), {NULL},
-};
-
 #define OWN(name, type) {"_" #name, type, offsetof(Votes, name)}
 #define OPEN(name, type) {#name, type, offsetof(Votes, name)}
 
@@ -293,16 +273,10 @@ static PyMemberDef members[] = {
 };
 /* clang-format on */
 
-static PyTypeObject votes_type = {
-    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Votes",
-    .tp_basicsize = sizeof(Votes),
-    .tp_dealloc = (destructor)release,
-    .tp_traverse = (traverseproc)traverse,
-    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
-    .tp_methods = methods,
-    .tp_members = members,
-    .tp_new = PyType_GenericNew,
-};
+static PyTypeObject votes_type = BASE(Votes, members, METHOD(cast, METH_FASTCALL), METHOD(count, METH_O),
+    METHOD(cast_rest, METH_FASTCALL), METHOD(count_rest, METH_NOARGS), METHOD(take_in, METH_NOARGS),
+    METHOD(close_batches, METH_NOARGS), METHOD(take_batches, METH_NOARGS), METHOD(note_publish, METH_FASTCALL),
+    METHOD(watch, METH_VARARGS));
 
 int add_ballot_types(PyObject *module) {
     extern PyTypeObject walk_type;

@@ -9,6 +9,11 @@
 #include <structmember.h>
 
 #define METHOD(name, flags) {#name, (PyCFunction)(void (*)(void))name, flags}
+/* A type that a Python class extends. Its file defines `release` and `traverse`. The last arguments are its methods. */
+#define BASE(name, members, ...) {PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native." #name, \
+    .tp_basicsize = sizeof(name), .tp_dealloc = (destructor)release, .tp_traverse = (traverseproc)traverse, \
+    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC, .tp_new = PyType_GenericNew, \
+    .tp_members = members, .tp_methods = (PyMethodDef[]){__VA_ARGS__, {NULL}}}
 #define FAILED (PyErr_Occurred() != NULL)
 #define HELD __attribute__((cleanup(drop))) PyObject * /* a reference that ends with its block */
 INLINE void drop(PyObject **held) { Py_XDECREF(*held); }
@@ -20,7 +25,7 @@ static inline double number_of(PyObject *value) {
 
 static inline bool truth_of(PyObject *value) {
     HELD held = value;
-    return value && !FAILED && PyObject_IsTrue(value) > 0;
+    return value && value != Py_False && !FAILED && (value == Py_True || PyObject_IsTrue(value) > 0);
 }
 
 #define FLAG(truth) ((truth) ? Py_True : Py_False)

@@ -1,4 +1,5 @@
 /* The base of agent/fast_path.py's FastPath, which says when a step is usual and sets all of the members. */
+#include "calls.h"
 #include "lane.h"
 #include "sums.h"
 
@@ -32,16 +33,16 @@ typedef struct {
 } Word;
 
 /* Takes over a new reference, or NULL. The caller looks for an exception afterwards. */
-static double number_of(PyObject *object) {
+static double float_of(PyObject *object) {
     double number = object ? PyFloat_AsDouble(object) : NAN;
     Py_XDECREF(object);
     return number;
 }
 
-static double called(PyObject *function) { return PyErr_Occurred() ? NAN : number_of(PyObject_CallNoArgs(function)); }
+static double called(PyObject *function) { return PyErr_Occurred() ? NAN : float_of(PyObject_CallNoArgs(function)); }
 
 static double member(PyObject *object, PyObject *name) {
-    return PyErr_Occurred() ? NAN : number_of(attribute(object, name));
+    return PyErr_Occurred() ? NAN : float_of(attribute(object, name));
 }
 
 /* Takes over `value`. */
@@ -382,26 +383,8 @@ static void release(Rounds *it) {
     Py_TYPE(it)->tp_free(it);
 }
 
-static PyMethodDef methods[] = {
-    METHOD(buffer_updated, METH_O),
-    METHOD(data_received, METH_O),
-    METHOD(get_buffer, METH_O),
-    METHOD(has_usual_answers, METH_NOARGS),
-    METHOD(hear, METH_O),
-    METHOD(send_now, METH_NOARGS),
-    METHOD(watch, METH_O),
-    {NULL},
-};
-
-static PyTypeObject rounds_type = {
-    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Rounds",
-    .tp_basicsize = sizeof(Rounds),
-    .tp_dealloc = (destructor)release,
-    .tp_traverse = (traverseproc)traverse,
-    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
-    .tp_methods = methods,
-    .tp_members = members,
-    .tp_new = PyType_GenericNew,
-};
+static PyTypeObject rounds_type = BASE(Rounds, members, METHOD(buffer_updated, METH_O), METHOD(data_received, METH_O),
+    METHOD(get_buffer, METH_O), METHOD(has_usual_answers, METH_NOARGS), METHOD(hear, METH_O),
+    METHOD(send_now, METH_NOARGS), METHOD(watch, METH_O));
 
 int add_fast_path_type(PyObject *module) { return PyModule_AddType(module, &rounds_type); }

@@ -144,10 +144,6 @@ static PyMemberDef held_members[] = {
 static int traverse(PyObject *it, visitproc visit, void *arg) { FOR_OBJECTS(it, slot) Py_VISIT(*slot); return 0; }
 static void release(PyObject *it) { PyObject_GC_UnTrack(it); FOR_OBJECTS(it, slot) Py_CLEAR(*slot); Py_TYPE(it)->tp_free(it); }
 
-#define BASE(name, members, ...) {PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native." #name, \
-    .tp_basicsize = sizeof(name), .tp_dealloc = release, .tp_traverse = traverse, .tp_new = PyType_GenericNew, \
-    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC, .tp_members = members, \
-    .tp_methods = (PyMethodDef[]){__VA_ARGS__, {NULL}}}
 PyTypeObject held_type = BASE(Held, held_members, METHOD(take, METH_O), METHOD(advance, METH_NOARGS));
 PyTypeObject frontier_type = BASE(Frontier, frontier_members, METHOD(cast, METH_NOARGS), METHOD(count, METH_NOARGS));
 /* clang-format on */

@@ -10,24 +10,27 @@
 /* clang-format off */
 #define OWNERS(X) X(terms) X(commands) X(timeline) X(verdicts) X(failures) X(ledger) X(ballot) X(voter) X(sensor) \
     X(accounts) X(rhythm) X(situation) X(due) X(looking) X(presenter) X(publisher) X(bindings) X(objects) X(duties) \
-    X(proposal) X(tentative) X(comm) X(seats)
+    X(proposal) X(tentative) X(lane) X(comm) X(seats)
 #define ATTRIBUTES(X) X(terms, applied) X(terms, published) X(terms, nothing) X(terms, stopped) X(terms, unable) \
     X(terms, commands_max) X(terms, series) X(terms, bars_a_bare_rest) X(terms, bars_resting_entries) \
-    X(terms, bars_ending_plainly) X(commands, phase) X(commands, applying) X(commands, habits) \
+    X(terms, bars_ending_plainly) X(terms, no_frame) X(commands, phase) X(commands, applying) X(commands, habits) \
     X(commands, holds_errors) X(timeline, step) X(timeline, step_before) X(timeline, time) X(timeline, time_before) \
     X(timeline, first) X(timeline, untimed_call) X(verdicts, proposal) X(failures, held) X(ledger, applied) \
     X(ballot, frontier) X(voter, under_way) X(voter, votes) X(voter, eventful) X(voter, settled) X(voter, compare_due) \
-    X(voter, asked) X(voter, persistent_least) X(accounts, past_s) X(accounts, skipped_steps) X(rhythm, regular) \
-    X(rhythm, copy_due) X(rhythm, step_s) X(rhythm, cadence) X(rhythm, fetch_steps) X(situation, is_chosen) \
-    X(situation, steps) X(situation, time) X(situation, answered_at) X(situation, answered_s) X(due, last) \
+    X(voter, asked) X(voter, persistent_least) X(voter, parted) X(accounts, past_s) X(accounts, skipped_steps) \
+    X(rhythm, regular) X(rhythm, copy_due) X(rhythm, step_s) X(rhythm, cadence) X(rhythm, fetch_steps) \
+    X(situation, is_chosen) X(situation, steps) X(situation, time) X(situation, answered_at) X(due, last) \
     X(due, answers) X(due, frame) X(looking, has_asked) X(looking, is_reopened) X(looking, is_due) X(presenter, words) \
-    X(presenter, passed_word) X(presenter, ordinal) X(presenter, is_deferring) X(publisher, redeclared) \
-    X(bindings, bounded) X(objects, changed) X(objects, unshown) X(duties, busy) X(proposal, function) \
-    X(proposal, least) X(proposal, width) X(proposal, is_stale) X(tentative, has_written)
+    X(presenter, passed_word) X(presenter, ordinal) X(presenter, is_deferring) X(presenter, node) \
+    X(presenter, answering) X(presenter, keeping) X(presenter, bound_s) X(publisher, redeclared) \
+    X(publisher, binding_s) X(publisher, lending_s) X(publisher, fetching_s) X(bindings, bounded) X(objects, changed) \
+    X(objects, unshown) X(objects, audited) X(duties, busy) X(proposal, function) X(proposal, least) \
+    X(proposal, width) X(proposal, is_stale) X(tentative, has_written)
 /* clang-format on */
 #include "places.h"
 
-enum { BALLOTS = 7 }; /* as in frames/control.py */
+enum { UPKEEP, COMMANDS, ANSWERS = 4 };            /* as in budget/sensor.py */
+enum { BALLOTS = 7, ANSWERING = 13, PAUSED = 22 }; /* as in frames/control.py */
 #define TIMED_STEPS 8 /* The solver's proposal is timed once in so many steps that have no commands. */
 /* Commands run ahead only in steps of so many seconds or more, up to this number, and while the proposals that they
  * need take no more than this share of the step. Half of the last few must also have reached all ranks in time. */
@@ -40,7 +43,7 @@ typedef struct {
     PyObject ob_base;
     char may_end_plainly, agreed, voted, reduces, rests, may_fall_due, commanding, settled, is_full, is_last;
     long pid, proposed_words, ahead, skips, plain_steps;
-    double began, asking_s, first_s, rests_from_s;
+    double began, asking_s, first_s, rests_from_s, answered_s;
     double late_share; /* of the last ballots that found new entries, those at which some rank had yet to get them */
     PyObject *owners[OWNER_COUNT];
     Attribute places[PLACE_COUNT];
@@ -50,6 +53,7 @@ typedef struct {
 #define NEEDS(flags) ((int64_t)number_of(ASK(OWNER(commands), needs)) & (int64_t)NUMBER(terms, flags))
 #define COUNT(owner, name) PUT(owner, name, PyLong_FromDouble(NUMBER(owner, name) + 1))
 #define ADD_QUICK(began) (void)(FAILED || sums_add_quick(SENSOR, began))
+#define WORD(view, at) (*word_in(GET(presenter, view), at))
 #define RIDER(at) PyFloat_AsDouble(PyList_GET_ITEM(riders, at))
 
 static double now_s(Walk *it) {
@@ -95,27 +99,25 @@ static bool reach_as_usual(Walk *it, PyObject *step, PyObject *time, PyObject *p
 }
 
 static void reduce(Walk *it, PyObject *votes, PyObject *riders) {
-    Py_buffer own = {0}, all = {0};
-    if (riders == Py_None) return TELL(OWNER(comm), minimum, votes);
-    Py_ssize_t count = FAILED ? 0 : PyList_Size(riders);
-    if (FAILED || PyObject_GetBuffer(votes, &own, PyBUF_WRITABLE)) return;
-    HELD both = PyObject_CallFunction(OWNER(seats), "n", own.len / 8 + count);
-    if (both && !PyObject_GetBuffer(both, &all, PyBUF_WRITABLE) && (all.len == own.len + 8 * count || !malformed())) {
-        double *seated = (double *)((char *)memcpy(all.buf, own.buf, own.len) + own.len);
-        for (Py_ssize_t at = 0; at < count; at++) seated[at] = RIDER(at);
-        TELL(OWNER(comm), minimum, both);
-        if (!FAILED) memcpy(own.buf, all.buf, own.len);
-        for (Py_ssize_t at = 0; at < count && !FAILED; at++) /* Most are unchanged. Zeros differ only in sign. */
-            if (!seated[at] || seated[at] != RIDER(at)) PyList_SetItem(riders, at, PyFloat_FromDouble(seated[at]));
-    }
-    PyBuffer_Release(&own), PyBuffer_Release(&all);
+    if (riders == Py_None || FAILED) return TELL(OWNER(comm), minimum, votes);
+    const NumpyArray *own = (NumpyArray *)votes; /* The voter's own, of float64s. */
+    Py_ssize_t count = PyList_GET_SIZE(riders), first = own->shape[0];
+    HELD size = PyLong_FromSsize_t(first + count);
+    HELD both = size ? PyObject_CallOneArg(OWNER(seats), size) : NULL;
+    if (!both) return;
+    double *words = memcpy(((NumpyArray *)both)->data, own->data, 8 * first), *seated = words + first;
+    for (Py_ssize_t at = 0; at < count; at++) seated[at] = RIDER(at);
+    TELL(OWNER(comm), minimum, both);
+    if (!FAILED) memcpy(own->data, words, 8 * first);
+    for (Py_ssize_t at = 0; at < count && !FAILED; at++) /* Most are unchanged. Zeros differ only in sign. */
+        if (!seated[at] || seated[at] != RIDER(at)) PyList_SetItem(riders, at, PyFloat_FromDouble(seated[at]));
 }
 
 /* The rhythm counts steps, and takes a few periods to follow ones that have grown much longer. So time counts too. */
 static void plan_answers(Walk *it) {
     if (!IS(voter, asked)) return;
     double apart = NUMBER(rhythm, fetch_steps), steps = NUMBER(situation, steps) - NUMBER(situation, answered_at) + 1;
-    double since_s = steps < apart ? NUMBER(accounts, past_s) + SENSOR->elapsed_s - NUMBER(situation, answered_s) : 0;
+    double since_s = steps < apart ? NUMBER(accounts, past_s) + SENSOR->elapsed_s - it->answered_s : 0;
     if (steps >= apart || since_s > 2 * apart * NUMBER(rhythm, step_s)) SET(due, answers, Py_True);
 }
 
@@ -204,17 +206,63 @@ static void vote_first(Walk *it, PyObject *step, PyObject *propose) {
 
 static void note_passed(Walk *it, PyObject *step) {
     int64_t number = FAILED ? 0 : PyLong_AsLongLong(step);
-    volatile int64_t *passed = word_in(GET(presenter, passed_word), 0);
-    if (*passed <= number) *passed = number + 1;
+    if (WORD(passed_word, 0) <= number) WORD(passed_word, 0) = number + 1;
 }
 
 static void count_step(Walk *it) {
     if (FAILED) return;
-    if (it->skips) it->skips--, *word_in(GET(presenter, words), BALLOTS) += 1;
+    if (it->skips) it->skips--, WORD(words, BALLOTS) += 1;
     else if (it->voted) it->skips = NUMBER(accounts, skipped_steps), it->rests_from_s = SENSOR->elapsed_s;
     it->rests = it->skips > 0 && NUMBER(rhythm, cadence) > 1;
     SENSOR->steps++, COUNT(situation, steps), SET(looking, is_due, Py_True);
     it->reduces = it->agreed, it->agreed = it->voted = false;
+}
+
+/* It takes over what is due, since the solver may call `agree` again before it publishes. */
+static void begin_showing(Walk *it) {
+    bool is_deferring = IS(presenter, is_deferring);
+    PUT(presenter, keeping, is_deferring ? GET(terms, no_frame) : GET(due, frame));
+    SET(presenter, answering, FLAG(!is_deferring && IS(due, answers))), TELL(OWNER(voter), close_batches);
+}
+
+static void answer(Walk *it, PyObject *step, PyObject *time) {
+    HELD batches = ASK(OWNER(voter), take_batches);
+    SET(due, answers, FLAG(IS(voter, asked))); /* A later ballot may have come before this `publish`. */
+    PUT(situation, answered_at, GET(situation, steps)), it->answered_s = NUMBER(accounts, past_s) + SENSOR->elapsed_s;
+    double began = now_s(it);
+    TELL(OWNER(bindings), update_objects), PUT(publisher, fetching_s, PyFloat_FromDouble(now_s(it) - began));
+    HELD node = GET(presenter, node);
+    HELD mark = FAILED ? NULL : Py_BuildValue("OONN", step, time, GET(ledger, applied), GET(presenter, ordinal));
+    if (node == Py_None) return;
+    WORD(words, ANSWERING) = 1;
+    SENSOR->asked_s += number_of(ASK(OWNER(lane), answer, node, batches, mark, FLAG(!WORD(words, PAUSED))));
+    WORD(words, ANSWERING) = 0;
+}
+
+static void show(Walk *it, PyObject *step, PyObject *time, bool commanded, bool settled) {
+    bool answering = IS(presenter, answering), keeping = IS(presenter, keeping);
+    if (IS(publisher, binding_s) || IS(publisher, lending_s)) TELL(OWNER(presenter), take_outside_time);
+    if (TELL(OWNER(bindings), __enter__), FAILED) return;
+    bool has_more = keeping || IS(duties, busy) || IS(voter, parted) || IS(objects, audited);
+    bool served = has_more && truth_of(ASK(OWNER(presenter), prepare, step, time));
+    if (answering) answer(it, step, time);
+    /* The list comes first, since an agent may report a frame as soon as it is finished. */
+    bool listed = IS(objects, unshown) && truth_of(ASK(OWNER(presenter), show_objects));
+    HELD aside_s = keeping ? ASK(OWNER(presenter), keep_frame, step, time) : NULL;
+    PyObject *error[3];
+    PyErr_Fetch(error, error + 1, error + 2), TELL(OWNER(bindings), __exit__);
+    if (*error) PyErr_Restore(error[0], error[1], error[2]);
+    bool has_news = commanded || keeping || answering || served;
+    TELL(OWNER(presenter), announce, step, time, FLAG(has_news), FLAG(listed), FLAG(settled));
+    if (IS(publisher, binding_s) || IS(publisher, lending_s)) TELL(OWNER(presenter), forget_outside_time);
+    double spent_s = 0;
+    if (keeping) TELL(OWNER(presenter), charge_frame, aside_s);
+    else if (!FAILED) sums_end(SENSOR, answering ? ANSWERS : commanded ? COMMANDS : UPKEEP, &spent_s);
+    /* The wall clock, which times a fetch, runs on if the rank loses its core. */
+    HELD fetch_s = PyFloat_FromDouble(fmin(NUMBER(publisher, fetching_s), spent_s) + NUMBER(presenter, bound_s));
+    if (answering && !keeping) TELL(OWNER(sensor), note_fetch, fetch_s);
+    SET(presenter, answering, Py_False), PUT(presenter, keeping, GET(terms, no_frame));
+    PUT(presenter, bound_s, PyFloat_FromDouble(0));
 }
 
 static void end_showing(Walk *it) {
@@ -242,8 +290,7 @@ static PyObject *end_plainly(Walk *it, PyObject *step) {
     if (is_showing) ADD_QUICK(SENSOR->left_at);
     PyObject *effects = commanded || settled ? ASK(it, _conclude, step) : GET(terms, nothing);
     if (is_showing && !commanded && !FAILED) sums_begin(SENSOR);
-    if (is_showing) TELL(OWNER(presenter), begin);
-    if (is_showing) TELL(OWNER(presenter), show, step, time, FLAG(commanded), FLAG(settled));
+    if (is_showing) begin_showing(it), show(it, step, time, commanded, settled);
     end_showing(it);
     ADD_QUICK(SENSOR->left_at);
     return effects;
@@ -273,7 +320,10 @@ static void leave(Walk *it) {
     X(agree, 2, agree(it, a[0], a[1], Py_None)) X(_reduce, 2, VOID(reduce(it, a[0], a[1]))) \
     X(_plan_answers, 0, VOID(plan_answers(it))) X(_is_bare_rest, 0, PyBool_FromLong(is_bare_rest(it))) \
     X(_count_waiting, 0, PyLong_FromLong(count_waiting(it))) X(_note_passed, 1, VOID(note_passed(it, a[0]))) \
-    X(_count_step, 0, VOID(count_step(it))) X(_end_showing, 0, VOID(end_showing(it)))
+    X(_count_step, 0, VOID(count_step(it))) X(_begin_showing, 0, VOID(begin_showing(it))) \
+    X(_answer, 2, VOID(answer(it, a[0], a[1]))) \
+    X(_show, 4, VOID(show(it, a[0], a[1], a[2] == Py_True, a[3] == Py_True))) \
+    X(_end_showing, 0, VOID(end_showing(it)))
 #define DEFINED(name, count, call) static PyObject *method_##name(Walk *it, PyObject *const *a, Py_ssize_t given) { \
     HELD result = given == count && it->pid ? call : (malformed(), NULL); return FAILED ? NULL : Py_NewRef(result); }
 #define LISTED(name, ...) {#name, (PyCFunction)(void (*)(void))method_##name, METH_FASTCALL},
@@ -307,13 +357,4 @@ static void release(Walk *it) {
     Py_TYPE(it)->tp_free(it);
 }
 
-PyTypeObject walk_type = {
-    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Walk",
-    .tp_basicsize = sizeof(Walk),
-    .tp_dealloc = (destructor)release,
-    .tp_traverse = (traverseproc)traverse,
-    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC,
-    .tp_methods = (PyMethodDef[]){METHODS(LISTED) METHOD(_bind, METH_O), {NULL}},
-    .tp_members = members,
-    .tp_new = PyType_GenericNew,
-};
+PyTypeObject walk_type = BASE(Walk, members, METHODS(LISTED) METHOD(_bind, METH_O));

@@ -224,7 +224,7 @@ def test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_or
         if by_a_client:
             user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=10**6))
         world.expensive["upkeep"] = 0.04
-        with watch(Presenter, "_announce", before=lambda *_: ExpensivePond.spend("upkeep")):
+        with watch(Presenter, "announce", before=lambda *_: ExpensivePond.spend("upkeep")):
             world.run(30)
         assert bool(alarms(user)[0].stopped_step) != by_a_client
 
@@ -237,7 +237,7 @@ def test_an_alarm_and_the_upkeep_that_a_client_causes_fit_the_budget_together():
         world.run(2)
         user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=10**6))
         world.expensive["upkeep"] = 0.04
-        with watch(Presenter, "_announce", before=lambda *_: ExpensivePond.spend("upkeep")):
+        with watch(Presenter, "announce", before=lambda *_: ExpensivePond.spend("upkeep")):
             world.run(20)
             assert measure(world, 10).added < BUDGET
 

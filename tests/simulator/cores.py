@@ -20,7 +20,6 @@ from livesteer.agent.cores import Cores
 from livesteer.agent.slow_views import Worker
 from livesteer.budget.sensor import Sensor
 from livesteer.rank.boundary import lane
-from livesteer.rank.boundary.presenter import Presenter
 from livesteer.rank.boundary.voter import Voter
 from livesteer.views import batch
 from tests.simulator.loop import Process, Scheduler
@@ -360,7 +359,7 @@ class CoreWorld(World):
             patch.object(Worker, "run", in_thread),
             *[patch("livesteer.agent.fast_path.FastPath.stage_like", lambda *_: None)] * (not costs.fast_path),
             watch(Agent, "_receive", before=lambda *_: self._running().compute(self.slowness * costs.wake_s)),
-            watch(Presenter, "_answer", before=lambda *_: self._running().compute(self.slowness * costs.answering_s)),
+            watch(Voter, "take_batches", before=lambda *_: self._running().compute(self.slowness * costs.answering_s)),
             watch(Voter, "count", after=lambda *_: self._running().compute(costs.upkeep_s)),
             watch(Sensor, "end_monitors", before=lambda *_: self._running().compute(costs.monitors_s)),
         ]

@@ -82,6 +82,7 @@ class _Terms(Struct):
 
     applied: int = APPLIED
     published: int = PUBLISHED
+    no_frame: Frame = _NONE
     nothing: frozenset[str] = NOTHING
     stopped: float = STOPPED
     unable: float = UNABLE
@@ -207,7 +208,7 @@ class Boundary(_native.Walk):
         if looking.has_asked:
             looking.note_apply()
         if situation.due.answers or situation.due.frame:
-            presenter.begin()
+            self._begin_showing()
         if looked[0]:
             presenter.charge_looking(*looked, COMMANDS if self._commanding else UPKEEP)
         if self._is_full:  # The last boundary has had a checkpoint, perhaps.
@@ -263,7 +264,7 @@ class Boundary(_native.Walk):
             self._sensor.add_quick(began)
             if is_showing:
                 self._sensor.begin()
-                presenter.show(step, time, False, False)
+                self._show(step, time, False, False)
         self._end_showing()
 
     def meet_to_save(self, step: int) -> None:
@@ -331,7 +332,7 @@ class Boundary(_native.Walk):
             "sensor": self._sensor, "accounts": self.accounts, "rhythm": self._rhythm, "situation": self.situation,
             "due": self.situation.due, "looking": self.looking, "presenter": self.presenter, "duties": self._duties,
             "publisher": self._publisher, "bindings": self._bindings, "objects": self._objects,
-            "tentative": commands.tentative,
+            "tentative": commands.tentative, "lane": self.presenter.lane,
         })  # fmt: skip
 
     def _meets_to_rest(self) -> bool:
@@ -582,7 +583,7 @@ class Boundary(_native.Walk):
                     if changed:
                         (proposal.ask if proposal else self.before_paused_frame)()
                     if changed or voter.asked:
-                        self.presenter.show_paused(step, time, changed)
+                        self.presenter.show_paused(step, time, changed, self._answer)
                     pauses.nap()
                     stays = 0.0 if self._commands.failures.is_exit else pauses.vote()
                     stays = voter.vote_paused(-1.0 if is_terminated else stays, step, pauses.reduce)
@@ -684,7 +685,7 @@ class Boundary(_native.Walk):
             self._publisher.redeclared = False
             self._objects.check()
         self._duties.follow()
-        presenter.show(step, time, news, self._settled)
+        self._show(step, time, news, self._settled)
         self._settled = False
         self._duties.complete_checkpoint(is_published=True)
         self._is_full = False

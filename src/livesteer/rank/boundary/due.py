@@ -39,7 +39,6 @@ class Situation(Struct, gc=False):
     framed_at: int = 0
     answered_at: int = 0
     commanded_at: int = 0
-    answered_s: float = 0.0  # The ranks had counted so many seconds together at the last answers.
 
 
 def is_frame_due(situation: Situation, rhythm: Rhythm) -> bool:

@@ -1,7 +1,7 @@
 """What a rank shows at a boundary: answers, a frame, its monitors' readings, and its state for the agent.
 
-The boundary decides what is due, and gives it to `begin` in `apply`. `show` does it in `publish`, and charges its time
-to whatever has caused it.
+The boundary decides what is due, and takes it over in `apply`. In `publish`, `show` of native/step.c answers, calls the
+methods here for all else, and charges the time to whatever has caused it.
 """
 
 from __future__ import annotations
@@ -12,7 +12,7 @@ from typing import Any
 
 from livesteer.budget import clock
 from livesteer.budget.rhythm import STARTING_PERIODS
-from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, ORDERS, UPKEEP
+from livesteer.budget.sensor import ANSWERS, COPIES, FRAMES, ORDERS, UPKEEP
 from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, APPLIED, ENDED, PAUSED, PROVED, SAFE, UNTIMED
 from livesteer.frames.fence import fence
@@ -33,7 +33,7 @@ from livesteer.rank.publishing.publisher import Publisher
 
 _NONE, _FRESH, _LASTING = Frame
 _FIRST_FRAMES = 3  # These frames find everything new and cold, which says nothing of those to come.
-AT_QUERIES, AT_COMMANDS = 1, 2  # These are values of the word ANSWERING.
+AT_COMMANDS = 2  # This is a value of the word ANSWERING.
 
 
 def _private_words(count: int) -> memoryview:
@@ -41,13 +41,13 @@ def _private_words(count: int) -> memoryview:
 
 
 class Presenter:
-    """`keeping` and `answering` are this boundary's work, from `begin` to `show`. The rest is what has been shown."""
+    """`keeping` and `answering` are this boundary's work, from `apply` to `show`. The rest is what has been shown."""
 
     __slots__ = (
-        *("_accounts", "_announced", "_attempt", "_binding_clock", "_binding_s", "_bindings", "_bound_s", "_comm"),
-        *("_commands", "_duties", "_gateways", "_lane", "_ledger", "_objects", "_publisher", "_regular_from"),
-        *("_rhythm", "_situation", "_stood_at", "_voter", "_writer", "answering", "changes_shown", "is_deferring"),
-        *("is_lazy", "keeping", "kept_serial", "node", "ordinal", "passed_word", "sensor", "words"),
+        *("_accounts", "_announced", "_attempt", "_binding_clock", "_binding_s", "_bindings", "_comm", "_commands"),
+        *("_duties", "_gateways", "_ledger", "_objects", "_publisher", "_regular_from", "_rhythm", "_situation"),
+        *("_stood_at", "_voter", "_writer", "answering", "bound_s", "changes_shown", "is_deferring", "is_lazy"),
+        *("keeping", "kept_serial", "lane", "node", "ordinal", "passed_word", "sensor", "words"),
     )
 
     def __init__(
@@ -78,7 +78,7 @@ class Presenter:
         self._voter = voter
         self._duties = duties
         self._situation = situation
-        self._lane = Lane(objects, publisher.bindings, duties)
+        self.lane = Lane(objects, publisher.bindings, duties)
         self.sensor = accounts.sensor
         self.node: Node | None = None
         self.words: Any = writer.ints[:] if writer else _private_words(UNTIMED + 1)  # The agent reads these.
@@ -88,7 +88,7 @@ class Presenter:
         self.is_lazy = False  # True if the solver reads `looking`, so that it binds for the sake of whatever is due.
         self._binding_clock: Callable[[], float] | None = None
         self._binding_s = 0.0
-        self._bound_s = 0.0  # It has taken so long for this boundary's sake.
+        self.bound_s = 0.0  # It has taken so long for this boundary's sake.
 
         self.keeping = _NONE
         self.answering = False
@@ -102,57 +102,53 @@ class Presenter:
         self._stood_at = 0  # So many boundaries had passed when persistent questions last made the next one answer.
         self._join_node()
 
-    def begin(self) -> None:
-        """Take over what is due, since the solver may call `agree` again before it publishes."""
-        due = self._situation.due
-        self.keeping = _NONE if self.is_deferring else due.frame
-        self.answering = due.answers and not self.is_deferring
-        self._voter.close_batches()
+    def prepare(self, step: int, time: float) -> bool:
+        """What comes before answers and a frame. True if the monitors have left something for the agent."""
+        served = bool(self._duties.busy) and self._serve(step, time)
+        if self._voter.parted:
+            self._duties.end(int(step), Publishing.DONE)
+        is_prepared = self._bindings.on_access or self._bindings.staging.has_work
+        if (self.keeping and is_prepared) or ((self.answering or self.keeping) and self._objects.audited):
+            self._prepare_objects()
+        return served
 
-    def show(self, step: int, time: float, commanded: bool, settled: bool) -> None:
-        """Answer, keep a frame and tell the agent. The time since `Sensor.begin` goes to whatever has caused it."""
-        sensor = self.sensor
-        publisher = self._publisher
-        answering = self.answering
-        keeping = self.keeping is not _NONE
-        if publisher.binding_s or publisher.lending_s:
-            self.take_outside_time(UPKEEP)
-        cause = COMMANDS if commanded else UPKEEP
-        with self._bindings:
-            served = bool(self._duties.busy) and self._serve(step, time)
-            if self._voter.parted:
-                self._duties.end(int(step), Publishing.DONE)
-            is_prepared = self._bindings.on_access or self._bindings.staging.has_work
-            if (keeping and is_prepared) or ((answering or keeping) and self._objects.audited):
-                self._prepare_objects()
-            if answering:
-                self._answer(step, time)
-                cause = ANSWERS
-            # This comes first, since an agent may report a frame as soon as it is finished.
-            listed = self._objects.unshown and self._show_objects()
-            if keeping:
-                if answering:
-                    sensor.end(ANSWERS)
-                cause = COPIES if self.keeping is _LASTING else FRAMES
-                aside_s = self._keep_frame(step, time)
-        self._announce(step, time, commanded or keeping or answering or served, listed, settled)
-        if publisher.binding_s or publisher.lending_s:
-            self.forget_outside_time()
-        spent_s = sensor.end(cause)
-        if keeping:
-            self._note_frame(spent_s, aside_s)
-        elif answering:  # The wall clock, which times a fetch, runs on if the rank loses its core.
-            sensor.note_fetch(min(publisher.fetching_s, spent_s) + self._bound_s)
-        self.answering = False
-        self.keeping = _NONE
-        self._bound_s = 0.0
+    def keep_frame(self, step: int, time: float) -> float:
+        """After any answers. Returns the part of its time that does not recur with every frame."""
+        if self.answering:
+            self.sensor.end(ANSWERS)
+        return self._keep_frame(step, time)
+
+    def charge_frame(self, aside_s: float) -> None:
+        spent_s = self.sensor.end(COPIES if self.keeping is _LASTING else FRAMES)
+        serial = self._voter.published
+        bound_s = self.bound_s * (serial > 1)  # Before the first, the solver was setting up.
+        self._publisher.note_frame(spent_s - aside_s + bound_s, afresh=serial <= _FIRST_FRAMES)
+        if self.keeping is _LASTING or serial <= _FIRST_FRAMES:  # It may have been withheld, or not be whole.
+            self.sensor.copy_s = max(spent_s + bound_s, self._publisher.expected_s(whole=True))
+
+    def announce(self, step: int, time: float, news: bool, listed: bool, settled: bool) -> None:
+        """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
+        if settled or listed or self._regular_from or self.keeping or self._objects.unshown:
+            regular = self._rhythm.regular
+            if new_lane := regular != (self._regular_from > 0) and bool(self._regular_from or self.keeping):
+                self._regular_from, news = self._voter.published * regular, True
+            if settled or new_lane or listed or self._objects.unshown:
+                self._show_state(step, time)
+                listed |= self._objects.unshown and self.show_objects()
+        if news:
+            self._announced += 1
+        if (news or listed) and self._writer and self._writer.announce(self._ledger.applied):
+            if self.node and news:
+                self.node.finish(self._announced)
+            if listed or not self.node:
+                self.wake_agent()
 
     def show_end(self, step: int, time: float, serial: int, is_safe: bool) -> None:
         """The run ends with the frame of this `serial`. One that is read in place is not safe, and may yet be lost."""
         if writer := self._writer:
             self._show_state(step, time)
             if self._objects.unshown and self._commands.orders.revision:
-                self._show_objects()
+                self.show_objects()
             # This comes before the end is shown, or commands would seem not to have applied.
             steered = writer.announce(self._ledger.applied)
             fence()
@@ -190,7 +186,7 @@ class Presenter:
         self._binding_clock = spent_s
         self._binding_s = spent_s()
 
-    def take_outside_time(self, otherwise: int) -> None:
+    def take_outside_time(self, otherwise: int = UPKEEP) -> None:
         """Charge what the solver's calls to bind, borrow and edit arrays have taken since the last boundary."""
         publisher = self._publisher
         if publisher.binding_s or publisher.lending_s:
@@ -198,7 +194,7 @@ class Presenter:
             lending_s = publisher.take_lending_s()
             if not self._binding_clock:
                 self.sensor.add(self._cause(otherwise) if self.is_lazy else UPKEEP, binding_s)
-                self._bound_s += binding_s * self.is_lazy
+                self.bound_s += binding_s * self.is_lazy
                 self.sensor.add(UPKEEP, lending_s)
             if editing_s := publisher.take_editing_s():
                 # While the ranks answer, only rare lasting frames name the arrays, and resting would save none of this.
@@ -210,7 +206,7 @@ class Presenter:
     def charge_looking(self, held_s: float, cpu_s: float, otherwise: int) -> None:
         """For the solver's work since `looking` was true. Its calls to bind arrays are charged apart."""
         binding_s = self._publisher.binding_s
-        self._bound_s += self.sensor.add(self._cause(otherwise), max(cpu_s - binding_s, 0.0), held_s - binding_s)
+        self.bound_s += self.sensor.add(self._cause(otherwise), max(cpu_s - binding_s, 0.0), held_s - binding_s)
 
     def forget_outside_time(self) -> None:
         """Such calls from a handler or a binding's function are part of the time of whatever has called that."""
@@ -218,7 +214,7 @@ class Presenter:
         publisher.binding_s = publisher.lending_s = 0.0
         publisher.take_editing_s()
 
-    def show_paused(self, step: int, time: float, changed: bool) -> None:
+    def show_paused(self, step: int, time: float, changed: bool, answer: Callable[[int, float], None]) -> None:
         """As `show`, for a step that is yet to be published. Monitors and persistent questions wait for that."""
         self.words[PAUSED] = int(step) + 1
         self.words[ANSWERING] = 0
@@ -230,17 +226,17 @@ class Presenter:
             with self._bindings:
                 if self._voter.asked:
                     self._voter.close_batches()
-                    self._answer(step, time)
+                    answer(step, time)
                 if changed:
-                    self._lane.stand((int(step), time, self._ledger.applied, self.ordinal))
+                    self.lane.stand((int(step), time, self._ledger.applied, self.ordinal))
                     self._objects.check()
-                    self._show_objects()
+                    self.show_objects()
                     self._keep_frame(step, time)
                     self._commands.tell_paused()
                     self._show_state(step, time)
         finally:
             self.ordinal -= 1
-        self._announce(step, time, True, False, False)
+        self.announce(step, time, True, False, False)
         self.forget_outside_time()
 
     def _prepare_objects(self) -> None:
@@ -249,7 +245,7 @@ class Presenter:
         self._bindings.update_objects()
         if self._objects.audited:
             self._objects.prepare_look(self._comm, self._situation.steps, self._voter.parted)
-        self._bound_s += self.sensor.worked_s() - began_s
+        self.bound_s += self.sensor.worked_s() - began_s
         if not self.answering:
             self.sensor.end(COPIES if self.keeping is _LASTING else FRAMES)
 
@@ -272,46 +268,13 @@ class Presenter:
             self._bindings.update_objects()
         if looks and self._objects.audited:
             duties.audit_meshes(self._situation.steps, self._voter.parted)
-        news = self._lane.serve(self.node, (int(step), time, self._ledger.applied, self.ordinal), looks)
+        news = self.lane.serve(self.node, (int(step), time, self._ledger.applied, self.ordinal), looks)
         self.sensor.end_monitors()
         return news
-
-    def _answer(self, step: int, time: float) -> None:
-        batches = self._voter.take_batches()
-        self._situation.due.answers = self._voter.asked  # A later ballot may have come before this `publish`.
-        self._situation.answered_at, self._situation.answered_s = self._situation.steps, self._accounts.now_s
-        began_s = clock.now_s()
-        self._bindings.update_objects()
-        self._publisher.fetching_s = clock.now_s() - began_s
-        if node := self.node:
-            self.words[ANSWERING] = AT_QUERIES
-            self.sensor.asked_s += self._lane.answer(
-                node, batches, (int(step), time, self._ledger.applied, self.ordinal), not self.words[PAUSED]
-            )
-            self.words[ANSWERING] = 0
 
     def _vote_on_persistent(self) -> None:
         node = self.node
         self._voter.persistent = node.persistent.vote(self.ordinal) if node and node.persistent else inf
-
-    def _announce(self, step: int, time: float, news: bool, listed: bool, settled: bool) -> None:
-        """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
-        writer = self._writer
-        node = self.node
-        regular = self._rhythm.regular
-        new_lane = regular != (self._regular_from > 0) and bool(self._regular_from or self.keeping)
-        if new_lane:
-            self._regular_from = self._voter.published * regular
-        if settled or new_lane or listed or self._objects.unshown:
-            self._show_state(step, time)
-            listed |= self._objects.unshown and self._show_objects()
-        if news := news or new_lane:
-            self._announced += 1
-        if writer and (news or listed) and writer.announce(self._ledger.applied):
-            if node and news:
-                node.finish(self._announced)
-            if listed or not node:
-                writer.folder.ring()
 
     def _show_state(self, step: int, time: float) -> None:
         if node := self.node:
@@ -329,7 +292,7 @@ class Presenter:
             self.sensor.table = node.board.cores
             self.passed_word = node.ints[PASSED:]
 
-    def _show_objects(self) -> bool:
+    def show_objects(self) -> bool:
         """True if there is a board on which to show them."""
         if self.node:
             self._follow_agent(self.node)
@@ -361,13 +324,6 @@ class Presenter:
         if not self.node:
             self._join_node()
         return pool.allocating_s - allocating_s if pool else 0.0
-
-    def _note_frame(self, spent_s: float, aside_s: float) -> None:
-        serial = self._voter.published
-        bound_s = self._bound_s * (serial > 1)  # Before the first, the solver was setting up.
-        self._publisher.note_frame(spent_s - aside_s + bound_s, afresh=serial <= _FIRST_FRAMES)
-        if self.keeping is _LASTING or serial <= _FIRST_FRAMES:  # It may have been withheld, or not be whole.
-            self.sensor.copy_s = max(spent_s + bound_s, self._publisher.expected_s(whole=True))
 
     def _join_node(self) -> None:
         writer = self._writer
