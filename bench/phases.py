@@ -22,7 +22,7 @@ import numpy as np
 
 import livesteer
 import livesteer.aio
-from bench import collectives, history
+from bench import collectives, history, links
 from bench.gatherer import Gatherer
 from bench.load import CONNECT_S, run_load
 from bench.overhead import Span, added_time
@@ -105,6 +105,7 @@ class Driver:
     follower: Follower = field(default_factory=Follower)
     ranks_per_core: float = 1.0
     sent: int = 0
+    counts_links: bool = False
 
     def steady(
         self, name: str, seconds: float, watch: Callable[[Span], None] | None = None, seed: int | None = None
@@ -173,7 +174,7 @@ class Driver:
                 run["water"].set("inflow", 0.0, region=run["water"].spec.domain).wait()
         self.sent += 1
         clock, kind = self.follower.clock, name.partition(":")[0]
-        gatherer, status, span = Gatherer(load.witness, clock=clock), {}, []
+        gatherer, status, span, counting = Gatherer(load.witness, clock=clock), {}, [], []
 
         async def beside(header: Header) -> None:
             async with livesteer.aio.connect(self.connection, timeout=CONNECT_S) as run:
@@ -181,10 +182,12 @@ class Driver:
                 watched = (span[0], span[0] + load.duration_s)
                 watching = asyncio.create_task(asyncio.to_thread(watch or (lambda _: None), watched))
                 reading = asyncio.create_task(_mean_status(run, clock, *header.measured))
+                if self.counts_links:
+                    counting.append(asyncio.create_task(links.count(self.connection, clock, header.measured[1])))
                 kept.update(await _stir(kind, run, gatherer, clock, *header.measured))
                 span.append(await clock.until(header.measured[1]))
                 status.update(await reading)
-                await watching
+                await asyncio.gather(watching, *counting)
 
         folder = self.folder / f"load{self.sent}"
         with history.held(self.connection, kind, load.seed, kept := dict[str, Any]()):
@@ -196,6 +199,8 @@ class Driver:
             end = min(end, begin + gatherer.whole[0]["seconds"])
         status.pop("nodes", None)
         row = service(*without_bare_turns(record, steps, self.follower), (begin, end), gatherer) | kept
+        if counting:
+            row["links"] = links.figures(counting[0].result(), sum(begin <= it.due for it in record.asked))
         return Phase(row | {"seed": load.seed, "status": status}, record, gatherer.faults, (span[0], span[1])), steps
 
 

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 import livesteer
-from bench import report
+from bench import links, report
 from bench.check import check
 from bench.overhead import Span
 from bench.phases import Driver, Phase, is_whole, load_named, without_bare_turns
@@ -42,6 +42,7 @@ class Client:
         self.reports.wait_for(lambda: is_whole(connection), "every rank to be reachable", MEET_S)
         cycle = self.run.setting.regrid_every
         driver = Driver(connection, self.reports.steps, self.data, self.base, cycle, follower=self.follower)
+        driver.counts_links = True
         step_s, sound = driver.step_s(), True
         driver.ranks_per_core = self.reports.ranks_per_core()
         print(f"{self.run.name}: up after {time.time() - began:.0f} s, with {step_s * 1e3:.0f} ms steps", flush=True)
@@ -138,6 +139,7 @@ def _print(row: dict[str, Any]) -> None:
         print(f"    the median agent's CPU time{load}: {row['agent_ms']:g} ms a step")
     if kinds := row.get("p99_by_kind"):
         print("    p99: " + ", ".join(f"{kind} {report.brief(ms)}" for kind, ms in kinds.items() if kind != "queries"))
+    print(f"    {links.describe(row['links'])}")
     for line in breakdown.lines(row):
         print(f"    {line}")
     for gather in row.get("gathers", ())[:2]:
