@@ -4,6 +4,11 @@
 #include "lane.h"
 
 static const Batches NO_BATCHES = {1, 0};
+static const int64_t MISSING = 1ll << 62; /* This bit of a batch's end says that the batch never came. */
+
+static int64_t end_of(const Ring *ring, uint64_t number) { return OBSERVE(ring->ends[number % BATCHES]) & ~MISSING; }
+
+static bool is_missing(const Ring *ring, uint64_t number) { return OBSERVE(ring->ends[number % BATCHES]) & MISSING; }
 
 Ring *ring_of(const Py_buffer *rings, uint64_t gateway) {
     if (gateway >= rings->len / sizeof(Ring) || (uintptr_t)rings->buf % 8) return malformed(), NULL;
@@ -14,11 +19,16 @@ Ring *ring_of(const Py_buffer *rings, uint64_t gateway) {
 void stage(Ring *ring, int64_t number, Span questions, double cost_s) {
     ring->admitted_ns += llround(1e9 * cost_s);
     if (number <= ring->last || questions.size > QUESTIONS_BYTES) return;
-    int64_t start = ring->reserved, *end_before = &ring->ends[(uint64_t)(number - 1) % BATCHES];
-    if (number != ring->last + 1 || start != *end_before) {
+    int64_t start = ring->reserved;
+    bool goes_on = ring->last && number - ring->last < BATCHES / 2 && start == end_of(ring, ring->last);
+    while (goes_on && ring->last + 1 < number) {
+        SHOW(ring->ends[(uint64_t)(ring->last + 1) % BATCHES], start | MISSING);
+        SHOW(ring->last, ring->last + 1);
+    }
+    if (!goes_on) {
         SHOW(ring->last, 0);
         SHOW(ring->first, number);
-        SHOW(*end_before, start);
+        SHOW(ring->ends[(uint64_t)(number - 1) % BATCHES], start);
     }
     SHOW(ring->reserved, start + questions.size);
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
@@ -40,7 +50,7 @@ PyObject *py_stage(PyObject *module, PyObject *args) {
     return ring ? Py_NewRef(Py_None) : NULL;
 }
 
-/* Copies the questions of those batches that are here, and narrows `batches` to them. */
+/* Copies the questions of those batches that are here and follow any missing one, and narrows `batches` to them. */
 static int read_staged(const Py_buffer *rings, uint64_t gateway, Batches *batches, Scratch **scratch, Span *questions) {
     *questions = (Span){"", 0};
     const Ring *ring = ring_of(rings, gateway);
@@ -48,8 +58,9 @@ static int read_staged(const Py_buffer *rings, uint64_t gateway, Batches *batche
     int64_t run = OBSERVE(ring->first);
     int64_t newest = OBSERVE(ring->last);
     Batches here = {most(batches->first, run), least(batches->last, newest)};
-    uint64_t start = OBSERVE(ring->ends[(uint64_t)(here.first - 1) % BATCHES]);
-    uint64_t size = OBSERVE(ring->ends[(uint64_t)here.last % BATCHES]) - start;
+    for (int64_t number = here.last; number >= most(here.first, newest - BATCHES); number--)
+        if (is_missing(ring, number)) here.first = number + 1;
+    uint64_t start = end_of(ring, here.first - 1), size = end_of(ring, here.last) - start;
     *batches = NO_BATCHES;
     if (here.first > here.last || size > QUESTIONS_BYTES) return 0;
     char *copy = scratch_take(scratch, size, 1);
@@ -76,6 +87,14 @@ PyObject *py_staged(PyObject *module, PyObject *args) {
     scratch_free(&scratch);
     PyBuffer_Release(&rings);
     return result;
+}
+
+/* The last of these batches that can share a label with the first: they end before a gap that follows any that came. */
+static int64_t end_of_run(const Ring *ring, Batches batches) {
+    int64_t newest = OBSERVE(ring->last), first = most(most(batches.first, OBSERVE(ring->first)), newest - BATCHES);
+    for (int64_t number = first; number < least(batches.last, newest); number++)
+        if (is_missing(ring, number + 1) && !is_missing(ring, number)) return number;
+    return batches.last;
 }
 
 /* Moves answers that have spilt into the outbox, which grows if need be. If it can't, the label claims no batch. */
@@ -117,8 +136,15 @@ static int answer_gateway(Batch *batch, const Py_buffer *rings, PyObject *outbox
     Outbox *head = memory->buf;
     uint64_t written = head->written, untaken = written - OBSERVE(head->taken);
     if (untaken >= LABELS) return 0;
+    SHOW(head->spent, written - untaken);
+    __atomic_thread_fence(__ATOMIC_RELEASE);
     Gap gap = find_gap(head, untaken, memory->len);
     if (gap.start < (int64_t)sizeof *head || gap.start > gap.end || gap.top > memory->len) return malformed();
+    Label rest = label;
+    const Ring *ring = questions.data ? NULL : ring_of(rings, label.gateway);
+    if (!questions.data && !ring) return -1;
+    if (ring) label.asked.last = end_of_run(ring, label.asked);
+    rest.asked.first = label.asked.last + 1;
     label.answered = label.asked;
     Scratch *copy = NULL; /* The next gateway's questions get the same memory, which is then in the cache. */
     if (!questions.data && read_staged(rings, label.gateway, &label.answered, &copy, &questions)) return -1;
@@ -133,7 +159,7 @@ static int answer_gateway(Batch *batch, const Py_buffer *rings, PyObject *outbox
     head = memory->buf;
     head->labels[written % LABELS] = label;
     SHOW(head->written, written + 1);
-    return 0;
+    return label.asked.last < rest.asked.last ? answer_gateway(batch, rings, outbox, memory, rest, (Span){0}) : 0;
 }
 
 PyObject *py_answer_staged(PyObject *module, PyObject *args) {

@@ -30,6 +30,7 @@ typedef struct {
 typedef struct {
     int64_t taken, agents_words[3], written, ranks_words[3];
     Label labels[LABELS];
+    int64_t spent; /* The answers of the labels before this one may have been written over. */
 } Outbox;
 
 Ring *ring_of(const Py_buffer *rings, uint64_t gateway);

@@ -18,6 +18,7 @@ from livesteer.budget.allowance import KINDS, Allowance
 from livesteer.frames import board, outbox
 from livesteer.frames.board import QUESTIONS_BYTES, Board
 from livesteer.frames.outbox import Outbox
+from livesteer.views.batch import split
 from livesteer.views.formats import IN_PYTHON, QUESTION, RECORD, VALUE
 
 NONE = (1, 0, b"")
@@ -58,7 +59,9 @@ def test_a_batch_that_is_too_large_or_was_never_staged_is_not_claimed(sides):
     assert rank.staged() == [0, 9]
 
 
-@pytest.mark.parametrize("numbers", [(3, 4), (9,), range(3, 1100)], ids=["overwritten", "new run", "lapped"])
+@pytest.mark.parametrize(
+    "numbers", [(3, 4), (2 + board.BATCHES,), range(3, 1100)], ids=["overwritten", "new run", "lapped"]
+)
 def test_a_rank_notices_if_the_agent_has_written_over_what_it_wants(sides, numbers):
     agent, rank = sides
     size = QUESTIONS_BYTES // 3 if len(numbers) < 3 else 8
@@ -186,6 +189,55 @@ def test_answers_come_out_whole_and_once_as_the_outbox_grows_wraps_and_its_agent
             agent.take(count := random.choice((len(left), len(left), 1)))
             del left[:count]
     assert (tmp_path / "outbox-1-0").stat().st_size < 4 << 20
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_rank_answers_each_batch_that_came_and_claims_none_that_did_not(tmp_path, seed):
+    random, rank = Random(seed), Rank(tmp_path)
+    came = [it for it in range(1, 30) if random.random() < 0.7]
+    for number in came:
+        rank.board.stage(0, number, QUESTION.pack(QUESTION.size, number, 0, IN_PYTHON))
+    first, last = sorted(random.sample(range(1, 33), 2))
+    callbacks = str, lambda *_: (VALUE, 0, b""), None
+    box = rank.outbox
+    answer_staged(rank.board.staging, box, box.memory, [(0, first, last)], (1, 0.5, 0, 1), *callbacks, 1 << 30, 1 << 30)
+    left = box.read()
+    assert [it for label, _ in left for it in range(label[1], label[2] + 1)] == list(range(first, last + 1))
+    claimed = [list(range(label[3], label[4] + 1)) for label, _ in left]
+    assert claimed == [list(split([data])) for _, data in left]
+    assert list(itertools.chain(*claimed)) == [it for it in came if first <= it <= last]
+
+
+def test_taken_answers_can_be_read_again_until_the_rank_answers_again(tmp_path):
+    rank, agent = Rank(tmp_path), Outbox(tmp_path, 1, 0, create=False)
+
+    def again(gateway=0):
+        return [(label, bytes(data[RECORD.size :])) for label, data in agent.read_again(gateway)]
+
+    for number in (1, 2):
+        rank.answer(number, b"%d" % number)
+    assert not again() and agent.done_until(0, 9) == 0
+    agent.take(2)
+    assert again() == [answered(1, b"1"), answered(2, b"2")] and not again(1)
+    rank.answer(3, b"3")
+    assert not again() and agent.done_until(0, 9) == 2
+
+
+def test_answers_that_are_written_over_while_they_are_read_again_are_dropped(tmp_path, monkeypatch):
+    rank, agent = Rank(tmp_path), Outbox(tmp_path, 1, 0, create=False)
+    rank.answer(1, b"old")
+    agent.take(1)
+    read = agent._read
+    monkeypatch.setattr(agent, "_read", lambda numbers: (read(numbers), rank.answer(2, b"new"))[0])
+    assert not agent.read_again(0)
+
+
+def test_an_outbox_that_has_been_full_promises_no_answer_to_any_batch(tmp_path):
+    rank, agent = Rank(tmp_path), Outbox(tmp_path, 1, 0, create=False)
+    for number in range(1, 70):
+        rank.answer(number, b"")
+    agent.take(64)
+    assert agent.done_until(0, 69) == 69
 
 
 def test_an_outbox_that_nobody_empties_says_that_it_is_full_and_keeps_what_it_has(tmp_path, monkeypatch):

@@ -24,6 +24,7 @@ from livesteer.agent.meter import Meter
 from livesteer.agent.persistent import NodePersistent
 from livesteer.agent.processes import count_running
 from livesteer.agent.ranks import NodeRanks
+from livesteer.agent.repeats import answer_again
 from livesteer.agent.reports import Reporter
 from livesteer.agent.slow_views import SlowViews
 from livesteer.agent.spool import Parts
@@ -400,6 +401,8 @@ class Agent:
             self._ranks.note_read(message.fields, self.frames.readers)
         elif isinstance(message, tree.Stand):
             self._persistent.take(message)
+        elif isinstance(message, tree.Repeat):
+            self._repeat(link, message)
         elif isinstance(message, tree.Recall):
             self._recall(link, message)
         elif isinstance(message, Rewind):
@@ -415,6 +418,17 @@ class Agent:
     def _note_stored(self, stored: tree.Stored) -> None:
         self._saved_attempt = max(self._saved_attempt, stored.ended)
         self._backlog.note_stored(stored.turns | {stored.ended: sys.maxsize})
+
+    def _repeat(self, link: Link, repeat: tree.Repeat) -> None:
+        ranks, first, last = self._ranks, repeat.batches[0], repeat.batches[-1]
+        if not ranks.board or repeat.attempt != ranks.attempt:
+            return
+        for batch in repeat.batches:
+            if batch.number > ranks.board.staged()[batch.gateway]:
+                self._take_batch(link, batch)
+        for message in answer_again(ranks, first.gateway, first.number, last.number):
+            send_up(link, message)
+        self.meter.charge()
 
     def _recall(self, link: Link, recall: tree.Recall) -> None:
         if not self._backlog.is_on_disk(recall):
@@ -519,6 +533,7 @@ class Agent:
             "answered": self.answerer.answered,
             "frames_lost": self.answerer.lost,
             "dials": self._uplink.dials,
+            "links_made": self._uplink.links_made,
             "messages_in": link.received_messages,
             "messages_out": link.sent_messages,
             "bytes_in": link.received_bytes,

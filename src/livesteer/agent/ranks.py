@@ -165,6 +165,18 @@ class NodeRanks:
                     groups[label].append((rank, data))
         if not groups:
             return []
+        messages = self.messages(groups, tree.Answers, after_large)
+        for box, count in taken:
+            box.take(count)
+        return messages
+
+    def messages(
+        self,
+        groups: dict[outbox.Label, list[tuple[int, memoryview]]],
+        kind: type[tree.Answers],
+        after_large: Callable[[], object] = int,
+    ) -> list[tree.Answers]:
+        """Copies the answers that the ranks have left under each label."""
         allowance = self.state().allowance
         messages = []
         for (gateway, *numbers, step, time, index, ordinal), left in groups.items():
@@ -177,11 +189,7 @@ class NodeRanks:
             if len(records[0]) > WHOLE_BYTES_MAX:
                 after_large()
             serial = tree.TURN if gateway == tree.EVERY_GATEWAY else tree.PERSISTENT if asked[0] < 0 else tree.BOUNDARY
-            messages.append(
-                tree.Answers(gateway, self.attempt, serial, asked, answered, members, records, mark, allowance)
-            )
-        for box, count in taken:
-            box.take(count)
+            messages.append(kind(gateway, self.attempt, serial, asked, answered, members, records, mark, allowance))
         return in_portions(messages, self.board) if self.board else messages
 
     def _slowest_step(self) -> float:

@@ -1,9 +1,10 @@
 """The board: what a node's ranks and its agent tell each other at every boundary, for one attempt.
 
 It holds a few words, a mark for each rank that shows how far it has come, the budget's table of cores, and a ring of
-staged questions for each gateway. Batches of questions are numbered, and a ring holds an unbroken run of them end to
-end, so a rank takes all that a boundary answers in one slice. It checks afterwards that the agent has not written over
-that slice meanwhile. native/lane.c does both sides, and lane.h repeats the sizes of a ring.
+staged questions for each gateway. Batches of questions are numbered, and a ring holds them end to end, so a rank
+takes each unbroken run that a boundary answers in one slice. It checks afterwards that the agent has not written over
+that slice meanwhile. A batch that never came is marked. native/lane.c does both sides, and lane.h repeats the sizes of
+a ring.
 """
 
 from __future__ import annotations
@@ -124,5 +125,5 @@ class Board:
         stage(self.staging, gateway, number, questions, cost_s)
 
     def questions(self, gateway: int, first: int, last: int) -> tuple[int, int, bytes]:
-        """The first and last of these batches that are here, and their questions. (1, 0) if none is."""
+        """The first and last of these batches that are here, after any gap, and their questions. (1, 0) if none is."""
         return staged(self.staging, gateway, first, last)

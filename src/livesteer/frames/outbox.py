@@ -2,7 +2,8 @@
 
 The rank never writes over what has not been taken, and never waits. When there is no room it leaves the answers out,
 and says so. The file grows with the largest boundary, and its pages are reserved before they are written.
-native/lane.c writes the answers and their labels.
+native/lane.c writes the answers and their labels. It first notes how many the agent had taken, since it may write over
+those. So the agent can read the later ones again, and tell afterwards whether they were still whole.
 """
 
 from __future__ import annotations
@@ -26,7 +27,7 @@ SPARE = 7  # The agent sets it to 1 if it has a core of its own.
 # The gateway; the batches that the boundary was to answer; those that this rank did; the step, time, index and ordinal.
 Label = tuple[int, int, int, int, int, int, float, int, int]
 _LABEL = struct.Struct("6qd4q")  # the last two say where the answers are
-_HEAD_BYTES = 64 + _LABELS * _LABEL.size
+_HEAD_BYTES = 64 + _LABELS * _LABEL.size + 8  # The last word has the rank's note.
 
 
 class Outbox:
@@ -41,6 +42,7 @@ class Outbox:
             self._file.close()
             raise
         self.ints = self.memory[:64].cast("q")
+        self._spent = self.memory[_HEAD_BYTES - 8 : _HEAD_BYTES].cast("q")
 
     def grow(self, size: int) -> memoryview | None:
         """For the rank: the new `memory`, of at least this size. None if there can't be so much."""
@@ -54,8 +56,28 @@ class Outbox:
 
     def read(self) -> list[tuple[Label, memoryview]]:
         """For the agent: what it has not taken yet. That stays as it is until `take` is given its length."""
+        return self._read(range(self.ints[TAKEN], self.ints[WRITTEN]))
+
+    def read_again(self, gateway: int) -> list[tuple[Label, memoryview]]:
+        """For the agent: copies of what it has taken for that gateway, as far as the rank has not written over it."""
+        numbers = range(self._spent[0], self.ints[TAKEN])
+        found = zip(numbers, self._read(numbers), strict=True)
+        copies = [(number, label, bytes(data)) for number, (label, data) in found if label[0] == gateway]
+        fence()
+        return [(label, memoryview(data)) for number, label, data in copies if number >= self._spent[0]]
+
+    def done_until(self, gateway: int, last: int) -> int:
+        """For the agent: no answer is still to come to that gateway's batches up to this one. It is `last` in doubt."""
+        taken, written = self.ints[TAKEN], self.ints[WRITTEN]
+        if written - self._spent[0] >= _LABELS:  # The outbox was full, so the rank has passed batches over.
+            return last
+        for label, _ in reversed(self._read(range(max(written - _LABELS, 0), taken))):
+            if label[0] == gateway and label[1] > 0:
+                return min(label[2], last)
+        return last if written > _LABELS else 0
+
+    def _read(self, numbers: range) -> list[tuple[Label, memoryview]]:
         found: list[Any] = []
-        numbers = range(self.ints[TAKEN], self.ints[WRITTEN])
         fence()
         for number in numbers:
             words = _LABEL.unpack_from(self.memory, 64 + number % _LABELS * _LABEL.size)

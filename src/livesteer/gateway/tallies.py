@@ -38,7 +38,7 @@ class Tally(Struct, eq=False, gc=False):
     on_news: Callable[[Tally], None]
     answers: dict[int, batches.Answer | None]  # They are listed by their questions' numbers.
     sent_at: float
-    size: int  # The batch's questions take so many bytes.
+    batch: tree.Batch
     flights: list[Any]
     skipped: int
     found: dict[str, Any]  # It has the keys of the objects that the skipped ranks hold.
@@ -94,15 +94,14 @@ class Tallies:
             batch.number = self._number = number
             _, skipped, found = fanout.send(self._children, batch, covers)
         now = self._loop.time()
-        size = len(batch.questions)
         tally = tallies[number] = Tally(
-            number, batch.attempt, batch.serial, mark, on_news, answers, now, size, flights, skipped, found
+            number, batch.attempt, batch.serial, mark, on_news, answers, now, batch, flights, skipped, found
         )
         return tally
 
     def room_on_boards(self) -> int:
         """For more questions to the ranks, in bytes. A node's ring also holds some that have just been answered."""
-        sizes = [it.size for it in self._at_boundary.values() if not it.mark]
+        sizes = [len(it.batch.questions) for it in self._at_boundary.values() if not it.mark]
         return board.QUESTIONS_BYTES // 2 - sum(sizes) if len(sizes) < board.BATCHES // 2 else 0
 
     def follow(self, staged: int) -> None:
@@ -116,9 +115,16 @@ class Tallies:
         (self._at_boundary if tally.serial == tree.BOUNDARY else self._open).pop(tally.number, None)
 
     def renew(self, ranks: int) -> None:
-        """These ranks have come within reach by a new way, so what was sent by the old one may never arrive."""
-        for tally in (*self._open.values(), *self._at_boundary.values()):
+        """These ranks have come within reach by a new way, so what was sent by the old one may never arrive.
+
+        A frame can be asked about again at once. A boundary can't, so their nodes are asked to repeat its answers.
+        """
+        for tally in self._open.values():
             tally.missed |= ranks
+        attempt = self._children.attempt
+        lacking = [it for it in self._at_boundary.values() if ranks & ~(it.answered | it.missed)]
+        if batches := [it.batch for it in lacking if it.attempt == attempt]:
+            fanout.send_to_ranks(self._children, tree.Repeat(attempt, bits.pack(ranks), batches))
 
     def watch(self, question: int, on_cost: Callable[[int, float], None]) -> None:
         """Pass on what each node says that the question has cost it, even after its tally has been closed."""
@@ -140,7 +146,9 @@ class Tallies:
             self._add(tally, child, message, found)
 
     def _add(self, tally: Tally, child: Child, message: tree.Answers, found: dict[int, batches.Answer]) -> None:
-        if tally.attempt != message.attempt or tally.serial != message.serial:
+        ranks = bits.unpack_known(message.ranks)
+        is_copy = ranks and not (ranks & ~tally.answered or message.skipped)
+        if tally.attempt != message.attempt or tally.serial != message.serial or is_copy:
             return
         tally.heard_at = self._loop.time()
         if tally.sent_at > child.passed_at:
@@ -148,7 +156,6 @@ class Tallies:
         if message.skipped:
             tally.skipped |= bits.unpack_known(message.skipped)
             tally.found |= dict.fromkeys(message.found)
-        ranks = bits.unpack_known(message.ranks)
         mark = message.mark
         known = tally.mark
         first, last = message.answered
