@@ -199,6 +199,7 @@ typedef struct {
 typedef struct {
     Wholes layouts;
     uint64_t area, print; /* as in a Tally; the first is 0 until they are known */
+    uint64_t *strips[3];  /* by axis and patch, or NULL: see samples.c */
 } Findings;
 
 typedef struct {

@@ -765,43 +765,46 @@ INLINE int add_rectangle(Sampling *sampling, const Patch *patch) {
     return output_add(&sampling->items, &item, sizeof item);
 }
 
-/* A table's bounds, cut along one axis of a window into 64 strips at most. A bit says whether each has a sample. */
-typedef struct {
-    int axis, shift;
-    int64_t lo;
-    uint64_t sampled;
-} Strips;
-
-INLINE Strips strips_of(const Axis *axis, const Box *bounds) {
-    int64_t lo = bounds->lo[axis->axis];
-    Strips it = {axis->axis, 58 - __builtin_clzll((bounds->hi[axis->axis] - 1 - lo) | 63), lo};
-    for (int32_t at = axis->first; at < axis->end; at++) it.sampled |= 1ull << ((axis->cells[at] - lo) >> it.shift);
-    return it;
+/* A table's bounds are cut along each axis into 64 strips at most. Returns a bit for each that these cells meet. */
+INLINE uint64_t strips_between(const Table *table, int axis, int64_t first, int64_t last) {
+    int64_t lo = table->bounds.lo[axis];
+    int shift = 58 - __builtin_clzll((table->bounds.hi[axis] - 1 - lo) | 63);
+    return (2ull << ((last - lo) >> shift)) - (1ull << ((first - lo) >> shift));
 }
 
-INLINE bool may_be_sampled(Strips it, const Box *box) {
-    int first = (box->lo[it.axis] - it.lo) >> it.shift, last = (box->hi[it.axis] - 1 - it.lo) >> it.shift;
-    return it.sampled << (63 - last) >> (63 - last + first);
+/* Each patch's strips along one axis of a window. `sampled` gets those that have a sample. */
+static const uint64_t *strips_along(const Sampling *sampling, const Axis *axis, uint64_t *sampled) {
+    const Table table = *sampling->mesh->table;
+    int along = axis->axis, halved = has_axis(sampling->table->grid->halved, along);
+    uint64_t *strips = table.findings->strips[along], found = 0;
+    for (int32_t at = axis->first; at < axis->end; at++)
+        found |= strips_between(&table, along, axis->cells[at] >> halved, axis->cells[at] >> halved);
+    *sampled = found;
+    if (strips) return strips;
+    if (!(strips = PyMem_New(uint64_t, table.count))) return PyErr_NoMemory(), NULL;
+    for (const Patch *it = table.patches; it < table.patches + table.count; it++)
+        strips[it - table.patches] = strips_between(&table, along, it->box.lo[along], it->box.hi[along] - 1);
+    return table.findings->strips[along] = strips;
 }
 
 /* Among thousands of ranks, a window of the whole domain has far fewer samples here than there are patches. */
 static int add_rectangles(Sampling *sampling) {
     const Table *table = sampling->table;
     const Box *reach = &sampling->question->body.reach;
-    const Strips across = strips_of(sampling->axes, &table->bounds), up = strips_of(sampling->axes + 1, &table->bounds);
-    for (int64_t first = 0; first < table->count; first += GROUP) {
-        const Box *group = &table->groups[first / GROUP];
-        if (!(may_be_sampled(across, group) & may_be_sampled(up, group)) || !meets(group, reach)) continue;
-        const Patch *patches = table->patches + first;
+    uint64_t columns, rows;
+    const uint64_t *across = strips_along(sampling, &sampling->axes[0], &columns);
+    const uint64_t *up = across ? strips_along(sampling, &sampling->axes[1], &rows) : NULL;
+    for (int64_t first = 0; up && first < table->count; first += GROUP) {
+        if (!meets(&table->groups[first / GROUP], reach)) continue;
         unsigned likely = 0; /* The CPU could not foresee a branch for each patch. */
-        for (int at = 0, count = least(GROUP, table->count - first); at < count; at++)
-            likely |= (unsigned)(may_be_sampled(across, &patches[at].box) & may_be_sampled(up, &patches[at].box)) << at;
+        for (int64_t at = least(first + GROUP, table->count) - 1; at >= first; at--)
+            likely = likely << 1 | (!!(across[at] & columns) & !!(up[at] & rows));
         for (; likely; likely &= likely - 1) {
-            const Patch *it = &patches[__builtin_ctz(likely)];
+            const Patch *it = &table->patches[first + __builtin_ctz(likely)];
             if (meets(&it->box, reach) && add_rectangle(sampling, it)) return -1;
         }
     }
-    return 0;
+    return up ? 0 : -1;
 }
 
 /* The samples that a slot stands for along one axis. */

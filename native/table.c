@@ -16,6 +16,7 @@ static void free_table(PyObject *capsule) {
     Py_DECREF(table->name);
     Py_DECREF(table->grid_owner);
     wholes_clear(&table->findings->layouts);
+    for (int axis = 0; axis < 3; axis++) PyMem_Free(table->findings->strips[axis]);
     PyMem_Free(table);
 }
 
@@ -167,13 +168,13 @@ INLINE const char *add_patch(Table *table, const Array *columns, int64_t at, int
 }
 
 static int add_layout(Table *table, PyObject *layout, int64_t room) {
-    static const char *const names[COLUMNS] = {"level", "lo", "hi", "row"};
+    PyObject *names[COLUMNS] = {NAME("level"), NAME("lo"), NAME("hi"), NAME("row")};
     Array columns[COLUMNS];
     int opened = 0, dim = table->grid->dim;
     Py_ssize_t count = -1;
     const char *fault = NULL;
     for (; opened < COLUMNS; opened++) {
-        PyObject *column = PyObject_GetAttrString(layout, names[opened]);
+        PyObject *column = attribute(layout, names[opened]);
         int failed =
             !column || array_open_as(&columns[opened], column, I8, opened == LO || opened == HI ? 2 : 1, count);
         Py_XDECREF(column);

@@ -5,7 +5,7 @@ import weakref
 import numpy as np
 import pytest
 
-from livesteer import BadRequest, Field, Param
+from livesteer import BadRequest, Field, Param, UsageError
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
 from livesteer.rank.objects.live import LiveMesh
@@ -87,3 +87,34 @@ def test_frames_show_each_change_of_a_parameter_even_inside_an_array(scene):
         frame = scene.advance()
         assert frame.pieces("a#0").values["gain"] == max(step - 1 + step % 2, 0)
         assert frame.pieces("b#0").values["gains"][0] == step
+
+
+def test_a_whole_layout_is_kept_only_until_the_next_regrid(scene):
+    def listed():
+        spec = scene.water.spec
+        path = spec.views["layout"].path
+        plan = load_view(path).plan(spec, {}, 1)
+        answers = batch.answer(batch.pack(1, KEY, path, plan), lambda _: scene.live.at(scene.step, 0.0))
+        return batch.finish(spec, path, plan, batch.split([answers])[1], whole=True)["value"]["lo"].tolist()
+
+    for count in (6, 4, 5):
+        scene.water.set_layout(np.zeros(count), scene.lo[:count], scene.lo[:count] + 32)
+        assert sorted(listed()) == sorted(listed()) == sorted(scene.lo[:count].tolist())
+
+
+@pytest.mark.parametrize(("lo", "rows", "problem"), [(0, 7, "the layout needs 7"), (1, 6, "has patches of shape")])
+def test_an_array_that_fitted_the_last_layout_is_checked_against_the_new_one(scene, lo, rows, problem):
+    assert ask(scene, "max") == 1
+    scene.water.set_layout(np.zeros(6), scene.lo + lo, scene.lo + 32, row=np.arange(rows - 6, rows))
+    with pytest.raises(UsageError, match=problem):
+        scene.water.array("level")
+
+
+def test_the_audit_that_a_query_makes_finds_a_false_bound_before_the_query_uses_it(scene):
+    level = scene.filled(1.0)
+    level[4] = 7
+    scene.water["level"] = lambda: level
+    scene.water.set_bounds("level", high=np.ones(6))
+    assert ask(scene, "max") == 7
+    scene.water.set_bounds("level", high=np.full(6, 9.0))
+    assert scene.water.audited_bounds("level", 1) is None

@@ -256,7 +256,8 @@ class Bindings:
     def run_solver(self, function: Callable[..., Any], /, *given: Any, **named: Any) -> Any:
         """For a handler, a reaction or a hook, any of which may move the solver to other arrays."""
         holding, self.holding = self.holding, 0
-        self.forget()
+        if self.answers or self.writable:
+            self.forget()
         began_s = monotonic()
         try:
             return function(*given, **named)

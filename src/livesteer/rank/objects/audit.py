@@ -41,19 +41,23 @@ class Audit:
         self._lap_cells = 0  # That have been read since the first tile.
         self._periods = 1  # From one audit to the next.
 
-    def find_fault(self, now: float, part: MeshPart, bounds: np.ndarray, sharers: float = 1.0) -> str:
-        """Says which bound is not true, if it comes upon one. Raises whatever reading the field does."""
-        period_s = self._periods * _PERIOD_S * sharers
+    def find_fault(self, now: float, held: MeshPart | MeshPieces, bounds: np.ndarray, sharers: float = 1.0) -> str:
+        """Says which bound is not true, if it comes upon one. Raises whatever reading the field does.
+
+        A query gives the pieces that it is reading, whose table and summaries then serve both.
+        """
+        if isinstance(held, MeshPart):
+            self._pieces = pieces = MeshPieces(self._spec, [held], 0, 0.0, self._pieces)
+            try:
+                return self.find_fault(now, pieces, bounds, sharers)
+            finally:
+                pieces.parts = []
         allowed = self._periods * self._cells_a_period if self.due_at else _ALL_CELLS
-        self.due_at = self._chime.next_at(now, period_s)
-        self._pieces = pieces = MeshPieces(self._spec, [part], 0, 0.0, self._pieces)
-        try:
-            began_midway = self._tile > 0
-            cells, untrue = self._read(pieces, bounds, allowed)
-            if began_midway and cells < allowed and not untrue:
-                _, untrue = self._read(pieces, bounds, allowed - cells)
-        finally:
-            pieces.parts = []
+        self.due_at = self._chime.next_at(now, self._periods * _PERIOD_S * sharers)
+        began_midway = self._tile > 0
+        cells, untrue = self._read(held, bounds, allowed)
+        if began_midway and cells < allowed and not untrue:
+            _, untrue = self._read(held, bounds, allowed - cells)
         if not untrue:
             return ""
         row, cell = untrue

@@ -182,7 +182,7 @@ class Fielded(Steerable):
             if (
                 type(values) is np.ndarray
                 and values.dtype is self.dtypes[field]
-                and values.shape in self._fitting[field]
+                and (values.shape in self._fitting[field] or self._is_plain_stack(field, values.shape))
                 and (field not in self.static or values is self.static_values.get(field))
             ):
                 if bindings.holding:
@@ -336,11 +336,15 @@ class Fielded(Steerable):
     def _check_fit(self, field: str, array: Any) -> None:
         raise NotImplementedError
 
+    def _is_plain_stack(self, field: str, shape: tuple[int, ...]) -> bool:
+        """True only if an array of this shape, which is new to the table, fits it as it is."""
+        return False
+
     def _is_plain_list(self, field: str, patches: list[Any]) -> bool:
         """True only if it would pass every check as it is. It takes no Python for each patch."""
         return False
 
-    def _set_table(self, table: Layout | Rows | Topology) -> None:
+    def _set_table(self, table: Layout | Rows | Topology, has_rows: bool) -> None:
         self.table = table
         if not self._bindings.is_updating:
             self._bindings.has_new_table = True
@@ -351,7 +355,7 @@ class Fielded(Steerable):
         for shapes in self._shapes.values():
             shapes.clear()
         self._owned = _NO_FLAGS
-        had_rows, self._has_rows = self._has_rows, not self.is_empty
+        had_rows, self._has_rows = self._has_rows, has_rows
         if self._has_rows and not had_rows:
             for field in self.bound:
                 self._watch_for_staging(field)

@@ -51,4 +51,4 @@ class LiveMesh(MeshPieces):
         return [for_kernels(values, self.foreseen) if self._mesh.has_remote else values]
 
     def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
-        return [self._mesh.audited_bounds(field, side)]
+        return [self._mesh.audited_bounds(field, side, self)]

@@ -14,6 +14,7 @@ from livesteer.model.errors import UsageError
 from livesteer.model.expressions import resolve
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout, MeshPart, PointsPart, Rows
+from livesteer.model.pieces import MeshPieces
 from livesteer.model.region import brief
 from livesteer.model.remote import Remote
 from livesteer.model.spec import ObjectSpec
@@ -26,27 +27,21 @@ from livesteer.rank.objects.steerable import Frames, Steerable
 __all__ = ["Fielded", "Frames", "Mesh", "Points", "Steerable"]
 
 _FLOAT64, _INT64 = np.dtype(np.float64), np.dtype(np.int64)
+_UNDOUBTED = np.zeros(1, bool)
 _BOTH_SIDES = ". A staggered field has the values on both sides of each patch, so one more than it has cells"
 Bounds = np.ndarray | Callable[[], np.ndarray] | None
 
 
-def _copy(given: Any, dtype: np.dtype) -> np.ndarray:
-    return given.copy() if type(given) is np.ndarray and given.dtype is dtype else np.array(given, dtype, order="C")
-
-
-def _flat(given: Any) -> np.ndarray:
-    array = _copy(given, _INT64)
-    return array if array.ndim == 1 else array.reshape(-1)
-
-
-def _in_rows(given: Any, dtype: np.dtype, count: int, dim: int) -> np.ndarray:
-    """A copy as (count, dim). Raises ValueError for (dim, count), which reshaping would scramble."""
-    array = _copy(given, dtype)
-    if array.shape == (count, dim):
+def _copy(given: Any, dtype: np.dtype, *shape: int) -> np.ndarray:
+    """A flat copy, or one as (count, dim). Raises ValueError for (dim, count), which reshaping would scramble."""
+    array = given.copy() if type(given) is np.ndarray and given.dtype is dtype else np.array(given, dtype, order="C")
+    if not shape:
+        return array if array.ndim == 1 else array.reshape(-1)
+    if array.shape == shape:
         return array
-    if count and array.ndim > 1 and array.shape[-1] != dim:
-        raise ValueError(f"the shape is {array.shape}, not {(count, dim)}")
-    return array.reshape(count, dim)
+    if shape[0] and array.ndim > 1 and array.shape[-1] != shape[1]:
+        raise ValueError(f"the shape is {array.shape}, not {shape}")
+    return array.reshape(shape)
 
 
 def _as_ids(given: Any) -> np.ndarray:
@@ -97,11 +92,11 @@ class Mesh(Fielded):
         """
         started = thread_time()
         given = lo, hi
-        level = _flat(level)
-        count, dim = len(level), self.spec.axes
+        level = _copy(level, _INT64)
+        count, dim = len(level), self._lone_ndim
         try:
-            lo, hi = _in_rows(lo, _INT64, count, dim), _in_rows(hi, _INT64, count, dim)
-            row = np.arange(count) if row is None else _flat(row)
+            lo, hi = _copy(lo, _INT64, count, dim), _copy(hi, _INT64, count, dim)
+            row = np.arange(count) if row is None else _copy(row, _INT64)
             if len(row) != count:
                 raise ValueError(f"there are {len(row)} rows for {count} patches")
         except ValueError as error:
@@ -115,7 +110,7 @@ class Mesh(Fielded):
         self.layout = layout
         self._extents: dict[tuple[int, ...], tuple[int, tuple[int, ...] | None]] = {}  # by margin
         self._packings: dict[int, tuple[bytes, int]] = {}  # by stagger
-        self._set_table(layout)
+        self._set_table(layout, count > 0)
         self._publisher.binding_s += thread_time() - started
 
     def set_bounds(self, field: str, high: Bounds = None, low: Bounds = None) -> None:
@@ -130,7 +125,7 @@ class Mesh(Fielded):
                 self._bindings.bounded.append(self.bounds)
             self.bounds[field] = low, high
 
-    def audited_bounds(self, field: str, side: int) -> np.ndarray | None:
+    def audited_bounds(self, field: str, side: int, pieces: MeshPieces | None = None) -> np.ndarray | None:
         """The low or the high ones, unless they are untrue, or checking them would fetch cells from a device."""
         if (given := self.bounds.get(field, (None, None))[side]) is None or field in self._unbounded or self.has_remote:
             return None
@@ -140,7 +135,7 @@ class Mesh(Fielded):
         if (now := monotonic()) < audit.due_at or self.is_empty:
             return bounds
         try:
-            fault = audit.find_fault(now, self.part(), bounds, self._publisher.sharers)
+            fault = audit.find_fault(now, pieces or self.part(), bounds, self._publisher.sharers)
         except Exception:  # The field can't be read or derived, which is what queries will be told.
             return bounds
         if fault:
@@ -200,17 +195,28 @@ class Mesh(Fielded):
             return [it if it is None or it.ndim != 1 else it[None] for it in values]
         return values[:, None] if values.ndim == 2 else values
 
+    def _is_plain_stack(self, field: str, shape: tuple[int, ...]) -> bool:
+        rows, patch_shape = self._extent(field)
+        if fits := rows > 0 and shape[1:] == patch_shape and shape[0] >= rows:
+            self._fitting[field].add(shape)
+        return fits
+
     def _is_plain_list(self, field: str, patches: list[Any]) -> bool:
         layout, margin = self.layout, self.margins[field]
         return patches_fit(patches, np.ndarray, self.dtypes[field], layout.lo, layout.hi, layout.row, margin)
+
+    def _extent(self, field: str) -> tuple[int, tuple[int, ...] | None]:
+        """How many rows its arrays need, and the shape of each, unless they differ."""
+        layout, margin = self.layout, self.margins[field]
+        if margin not in self._extents:
+            self._extents[margin] = extent(layout.lo, layout.hi, layout.row, margin)
+        return self._extents[margin]
 
     def _check_fit(self, field: str, array: Any) -> None:
         layout, ghosts = self.layout, self.margins[field]
         if not len(layout.row):
             return
-        if ghosts not in self._extents:
-            self._extents[ghosts] = extent(layout.lo, layout.hi, layout.row, ghosts)
-        rows, shape = self._extents[ghosts]
+        rows, shape = self._extent(field)
         more = "" if self.stored[field].association == "element" else _BOTH_SIDES
         if (has := len(array) if getattr(array, "ndim", 1) else 0) < rows:
             raise self.misfit(field, f"has {has} rows, and the layout needs {rows}")
@@ -247,21 +253,21 @@ class Points(Fielded):
         if ids is None:  # replies still tell one step's points apart, by numbers that can't be taken for the solver's
             ids = np.arange(np.size(positions) // self.spec.dim) - ((self._rank + 1) << 32)
         try:
-            ids = _as_ids(ids)
+            ids = _copy(ids, _INT64) if type(ids) is np.ndarray and ids.dtype is _INT64 else _as_ids(ids)
         except (ValueError, OverflowError) as error:
             raise UsageError(f"the ids of {self.spec.name} must be whole numbers below 2^63: {error}") from error
         try:
-            positions = _in_rows(positions, _FLOAT64, len(ids), self.spec.dim)
+            positions = _copy(positions, _FLOAT64, len(ids), self.spec.dim)
             ghost = np.zeros(len(ids), bool) if ghost is None else np.array(ghost, bool).reshape(len(ids))
         except ValueError as error:
             raise UsageError(
                 f"{self.spec.name} needs an id, a position and a ghost flag for each point: {error}"
             ) from error
-        rows = Rows(ids, positions, ghost)
+        rows = Rows(ids, positions, ghost, _UNDOUBTED)
         if self.spec.ids and not self.ids_last and (self.rows.doubted[0] or _has_moved(self.rows, rows)):
             rows = Rows(ids, positions, ghost, np.ones(1, bool))
         self.rows = rows
-        self._set_table(self.rows)
+        self._set_table(rows, len(ids) > 0)
         self._publisher.binding_s += thread_time() - started
 
     def check_ids(self) -> None:

@@ -39,7 +39,7 @@ class Unstructured(Fielded):
         self._on_vertices = {name: field.association == "vertex" for name, field in self.stored.items()}
         self.has_vertex_fields = any(self._on_vertices.values())
         self.topology = topology_of(spec.domain, [], [])
-        self._set_table(self.topology)
+        self._set_table(self.topology, has_rows=False)
 
     def set_topology(
         self,
@@ -73,7 +73,7 @@ class Unstructured(Fielded):
             raise UsageError(f"cannot describe the cells of {name} on rank {self._rank}: {error}") from error
         topology.judge(Verdict.AWAITED)
         self.topology = topology
-        self._set_table(topology)
+        self._set_table(topology, not self.is_empty)
         self._publisher.binding_s += thread_time() - started
 
     @property
