@@ -15,6 +15,7 @@ from livesteer.model.region import EDGE_SIGN, EDGE_SLOPE, EDGE_X0, EDGE_Y0, EDGE
 from livesteer.model.shortfall import NOTABLE, Shortfall
 
 _SLAB_ELEMENTS = 1 << 20  # This bounds the temporary arrays.
+_PAIRS_AT_ONCE, _LINES_MIN = 1 << 15, 128  # A table of lines and edges is about so large, to stay in the cache.
 
 
 class InPolygon:
@@ -102,13 +103,23 @@ class InPolygon:
         return (cuts[:-1] + cuts[1:]) / 2, np.diff(cuts)
 
     def _stretches(self, heights: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """Those of some lines, lowest first, that are in the polygon: each one's line, and its two ends as (2, n)."""
-        numbers, lines = ranges(*heights.searchsorted(self._edges[:, [EDGE_Y0, EDGE_Y1]].T))
-        edges = self._edges[numbers]
-        xs = edges[:, EDGE_X0] + (heights[lines] - edges[:, EDGE_Y0]) * edges[:, EDGE_SLOPE]
-        order = np.lexsort([xs, lines])
-        inside = np.flatnonzero(edges[order, EDGE_SIGN].cumsum())
-        return lines[order[inside]], xs[order[np.array([inside, inside + 1])]]
+        """Those of some lines, lowest first, that are in the polygon: each one's line, and its two ends as (2, n).
+
+        A jagged outline has millions. Neighbouring lines meet nearly the same edges, so a few are sorted as one table.
+        """
+        first, end = heights.searchsorted(self._edges[:, [EDGE_Y0, EDGE_Y1]].T)
+        lines, ends = [np.empty(0, np.intp)], [np.empty((2, 0))]
+        for start in range(0, len(heights), step := max(_PAIRS_AT_ONCE // (len(first) + 1), _LINES_MIN)):
+            some = np.arange(start, min(start + step, len(heights)))[:, None]
+            near = np.flatnonzero(np.maximum(first, start) < np.minimum(end, start + step))
+            y0, x0, slope, sign = self._edges[near][:, [EDGE_Y0, EDGE_X0, EDGE_SLOPE, EDGE_SIGN]].T
+            meets = (first[near] <= some) & (some < end[near])
+            xs = np.where(meets, x0 + (np.where(meets, heights[some], y0) - y0) * slope, np.inf)
+            order = (xs.argsort(kind="stable") + (some - start) * len(near)).ravel()
+            inside = np.flatnonzero(np.where(meets, sign, 0).take(order).cumsum())
+            lines.append(start + inside // max(len(near), 1))
+            ends.append(xs.take(order[np.array([inside, inside + 1])]))
+        return np.concatenate(lines), np.concatenate(ends, 1)
 
     def _along(self, heights: np.ndarray, ends: np.ndarray) -> np.ndarray:
         """The integrals of the values, and of their sizes, along stretches of lines. The lowest lines come first."""
