@@ -280,6 +280,7 @@ static PyTypeObject votes_type = BASE(Votes, members, METHOD(cast, METH_FASTCALL
 
 int add_ballot_types(PyObject *module) {
     extern PyTypeObject walk_type;
+    if (PyModule_AddType(module, &trials_type)) return -1;
     if (PyModule_AddType(module, &walk_type) || PyModule_AddType(module, &held_type)) return -1;
     if (PyModule_AddType(module, &frontier_type) || PyModule_AddIntConstant(module, "ENTRY_WORDS", frontier_words)) return -1;
     if (PyModule_AddType(module, &sums_type) || PyModule_AddType(module, &votes_type)) return -1;

@@ -33,3 +33,9 @@ static inline bool truth_of(PyObject *value) {
 #define ASK(object, name, ...) ({ PyObject *given_[] = {(PyObject *)(object), __VA_ARGS__}; \
     FAILED ? NULL : PyObject_VectorcallMethod(NAME(#name), given_, sizeof given_ / sizeof *given_, NULL); })
 #define TELL(...) Py_XDECREF(ASK(__VA_ARGS__))
+#define CALL(function, ...) ({ PyObject *given_[] = {__VA_ARGS__}; \
+    FAILED ? NULL : PyObject_Vectorcall(function, given_, sizeof given_ / sizeof *given_, NULL); })
+/* A field of a msgspec Struct, in place. Each use must always be given the same type, which must have that field. */
+#define FIELD(object, name) (*({ static Py_ssize_t at_; \
+    if (!at_) at_ = ((PyMemberDescrObject *)PyDict_GetItem(Py_TYPE(object)->tp_dict, NAME(#name)))->d_member->offset; \
+    (PyObject **)((char *)(object) + at_); }))

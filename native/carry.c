@@ -42,7 +42,7 @@ int64_t carry_take(const double *words, Py_ssize_t room, Held *ledger, int64_t a
             for (Py_ssize_t at = 0; body && at < count; at++)
                 memcpy(PyBytes_AS_STRING(body) + BYTES * at, words + HEAD + at, least(BYTES, size - BYTES * at));
             bool is_next = after == ledger->have && !FAILED && PyObject_RichCompareBool(digest, ledger->have_hash, Py_EQ);
-            Py_XSETREF(digest, chained(ledger, digest, body));
+            Py_XSETREF(digest, CALL(ledger->chain, digest, body));
             if (!digest || short_hash(digest) != words[LEAST]) break;
             HELD entry = is_next ? PyObject_CallFunction(ledger->entry_type, "LOO", after + 1, body, digest) : NULL;
             if (entry) hold(ledger, entry);

@@ -28,10 +28,6 @@ PyObject *hash_at(Held *it, int64_t index) {
     return index <= it->applied ? it->applied_hash : index == it->have ? it->have_hash : entry_part(it, index, NAME("hash"));
 }
 
-PyObject *chained(Held *it, PyObject *previous, PyObject *body) {
-    return FAILED ? NULL : PyObject_Vectorcall(it->chain, (PyObject *[]){previous, body}, 2, NULL);
-}
-
 /* The entry is known to continue the chain. */
 bool hold(Held *it, PyObject *entry) {
     PyObject *body = bytes_in(entry, NAME("body")), *hash = bytes_in(entry, NAME("hash"));
@@ -52,7 +48,7 @@ static PyObject *take(Held *it, PyObject *given) {
         double index = number_of(attribute(entry, NAME("index")));
         if (index <= it->have) continue;
         PyObject *body = bytes_in(entry, NAME("body")), *hash = bytes_in(entry, NAME("hash"));
-        HELD digest = index == it->have + 1 ? chained(it, it->have_hash, body) : NULL;
+        HELD digest = index == it->have + 1 ? CALL(it->chain, it->have_hash, body) : NULL;
         if (!digest || PyObject_RichCompareBool(digest, hash, Py_EQ) != 1 || !hold(it, entry)) return FAILED ? NULL : Py_NewRef(Py_False);
     }
     return FAILED ? NULL : Py_NewRef(Py_True);

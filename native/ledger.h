@@ -18,13 +18,12 @@ typedef struct {
     char forked;
 } Frontier;
 
-extern PyTypeObject held_type, frontier_type;
+extern PyTypeObject held_type, frontier_type, trials_type;
 extern const long frontier_words; /* The first says whether any rank has news of entries. */
 
 /* These fail as calls.h describes. Entries and hashes are borrowed from the ledger. */
 PyObject *entry_part(Held *ledger, int64_t index, PyObject *name);
 PyObject *hash_at(Held *ledger, int64_t index);
-PyObject *chained(Held *ledger, PyObject *previous, PyObject *body);
 bool hold(Held *ledger, PyObject *entry);
 void carry_write(double *words, Py_ssize_t room, Held *ledger, int64_t after);
 int64_t carry_take(const double *words, Py_ssize_t room, Held *ledger, int64_t after);

@@ -60,3 +60,21 @@ static void find_places(Attribute *places, PyObject **owners, PyObject *owners_b
 #define IS(owner, name) truth_at(it->places + owner##_##name)
 #define PUT(owner, name, value) put_at(it->places + owner##_##name, value)
 #define SET(owner, name, object) PUT(owner, name, Py_XNewRef(object))
+
+/* These end the includer's file. It has defined the struct `Self`, its `members`, `_bind`, and METHODS, each of which has
+ * a name, a count of arguments `a`, and an expression for its result. */
+#define VOID(call) (call, Py_NewRef(Py_None))
+#define DEFINED(name, count, call) static PyObject *method_##name(Self *it, PyObject *const *a, Py_ssize_t given) { \
+    HELD result = given == count && it->places[PLACE_COUNT - 1].owner ? call : (malformed(), NULL); \
+    return FAILED ? NULL : Py_NewRef(result); }
+#define LISTED(name, ...) {#name, (PyCFunction)(void (*)(void))method_##name, METH_FASTCALL},
+#define PLACED_TYPE(Name, type) METHODS(DEFINED) \
+    static int traverse(Self *it, visitproc visit, void *arg) { \
+        for (int at = 0; at < OWNER_COUNT; at++) Py_VISIT(it->owners[at]); \
+        return 0; } \
+    static void release(Self *it) { \
+        PyObject_GC_UnTrack(it); \
+        for (int at = 0; at < OWNER_COUNT; at++) Py_XDECREF(it->owners[at]); \
+        for (int at = 0; at < PLACE_COUNT; at++) Py_XDECREF(it->places[at].name); \
+        Py_TYPE(it)->tp_free(it); } \
+    PyTypeObject type = BASE(Name, members, METHODS(LISTED) METHOD(_bind, METH_O))

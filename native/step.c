@@ -10,7 +10,7 @@
 /* clang-format off */
 #define OWNERS(X) X(terms) X(commands) X(timeline) X(verdicts) X(failures) X(ledger) X(ballot) X(voter) X(sensor) \
     X(accounts) X(rhythm) X(situation) X(due) X(looking) X(presenter) X(publisher) X(bindings) X(objects) X(duties) \
-    X(proposal) X(tentative) X(lane) X(comm) X(seats)
+    X(proposal) X(tentative) X(deletions) X(lane) X(comm) X(seats)
 #define ATTRIBUTES(X) X(terms, applied) X(terms, published) X(terms, nothing) X(terms, stopped) X(terms, unable) \
     X(terms, commands_max) X(terms, series) X(terms, bars_a_bare_rest) X(terms, bars_resting_entries) \
     X(terms, bars_ending_plainly) X(terms, no_frame) X(commands, phase) X(commands, applying) X(commands, habits) \
@@ -25,7 +25,7 @@
     X(presenter, answering) X(presenter, keeping) X(presenter, bound_s) X(publisher, redeclared) \
     X(publisher, binding_s) X(publisher, lending_s) X(publisher, fetching_s) X(bindings, bounded) X(objects, changed) \
     X(objects, unshown) X(objects, audited) X(duties, busy) X(proposal, function) X(proposal, least) \
-    X(proposal, width) X(proposal, is_stale) X(tentative, has_written)
+    X(proposal, width) X(proposal, is_stale) X(tentative, has_written) X(deletions, unwritten)
 /* clang-format on */
 #include "places.h"
 
@@ -41,13 +41,13 @@ enum { BALLOTS = 7, ANSWERING = 13, PAUSED = 22 }; /* as in frames/control.py */
 
 typedef struct {
     PyObject ob_base;
-    char may_end_plainly, agreed, voted, reduces, rests, may_fall_due, commanding, settled, is_full, is_last;
+    char may_end_plainly, agreed, voted, reduces, rests, may_fall_due, commanding, had_needs, settled, is_full, is_last;
     long pid, proposed_words, ahead, skips, plain_steps;
     double began, asking_s, first_s, rests_from_s, answered_s;
     double late_share; /* of the last ballots that found new entries, those at which some rank had yet to get them */
     PyObject *owners[OWNER_COUNT];
     Attribute places[PLACE_COUNT];
-} Walk;
+} Walk, Self;
 
 #define SENSOR ((Sums *)OWNER(sensor))
 #define NEEDS(flags) ((int64_t)number_of(ASK(OWNER(commands), needs)) & (int64_t)NUMBER(terms, flags))
@@ -156,7 +156,7 @@ static long count_waiting(Walk *it) {
  * may run ahead, two votes for any series, whether this rank holds newer entries, and how long its proposal takes. */
 static void vote_first(Walk *it, PyObject *step, PyObject *propose) {
     SET(situation, is_chosen, Py_True);
-    it->first_s = 0;
+    it->first_s = 0, it->had_needs = it->commanding || IS(deletions, unwritten);
     bool is_bare = is_bare_rest(it);
     long waiting = is_bare ? 0 : count_waiting(it), seats = waiting + it->ahead;
     ADD_QUICK(it->began);
@@ -274,7 +274,7 @@ static bool may_end_plainly(Walk *it) {
     HELD last = it->commanding ? GET(due, last) : NULL;
     if (!it->may_end_plainly || it->is_last || it->is_full || IS(failures, held) || !IS(proposal, least)) return false;
     if (IS(voter, compare_due) || IS(duties, busy) || IS(publisher, redeclared) || IS(objects, unshown)) return false;
-    return !last || (!NEEDS(bars_ending_plainly) && truth_of(ASK(OWNER(commands), has_passed_up_to, last)));
+    return !last || (!(it->had_needs && NEEDS(bars_ending_plainly)) && truth_of(ASK(OWNER(commands), has_passed_up_to, last)));
 }
 
 /* `apply` and `publish` in one. Returns the effects. */
@@ -314,7 +314,6 @@ static void leave(Walk *it) {
 }
 
 /* clang-format off */
-#define VOID(call) (call, Py_NewRef(Py_None))
 #define METHODS(X) X(reach, 2, VOID(reach(it, a[0], a[1]))) X(walk, 2, walk(it, a[0], a[1])) \
     X(leave, 0, VOID(leave(it))) X(reach_as_usual, 3, PyBool_FromLong(reach_as_usual(it, a[0], a[1], a[2]))) \
     X(agree, 2, agree(it, a[0], a[1], Py_None)) X(_reduce, 2, VOID(reduce(it, a[0], a[1]))) \
@@ -324,12 +323,8 @@ static void leave(Walk *it) {
     X(_answer, 2, VOID(answer(it, a[0], a[1]))) \
     X(_show, 4, VOID(show(it, a[0], a[1], a[2] == Py_True, a[3] == Py_True))) \
     X(_end_showing, 0, VOID(end_showing(it)))
-#define DEFINED(name, count, call) static PyObject *method_##name(Walk *it, PyObject *const *a, Py_ssize_t given) { \
-    HELD result = given == count && it->pid ? call : (malformed(), NULL); return FAILED ? NULL : Py_NewRef(result); }
-#define LISTED(name, ...) {#name, (PyCFunction)(void (*)(void))method_##name, METH_FASTCALL},
 #define OWN(name, type) {"_" #name, type, offsetof(Walk, name)}
 #define OPEN(name, type) {#name, type, offsetof(Walk, name)}
-METHODS(DEFINED)
 
 static PyMemberDef members[] = {
     OPEN(may_end_plainly, T_BOOL), OPEN(is_last, T_BOOL), OPEN(plain_steps, T_LONG), OWN(agreed, T_BOOL),
@@ -345,16 +340,4 @@ static PyObject *_bind(Walk *it, PyObject *owners) {
     return it->pid ? Py_NewRef(Py_None) : NULL;
 }
 
-static int traverse(Walk *it, visitproc visit, void *arg) {
-    for (int at = 0; at < OWNER_COUNT; at++) Py_VISIT(it->owners[at]);
-    return 0;
-}
-
-static void release(Walk *it) {
-    PyObject_GC_UnTrack(it);
-    for (int at = 0; at < OWNER_COUNT; at++) Py_XDECREF(it->owners[at]);
-    for (int at = 0; at < PLACE_COUNT; at++) Py_XDECREF(it->places[at].name);
-    Py_TYPE(it)->tp_free(it);
-}
-
-PyTypeObject walk_type = BASE(Walk, members, METHODS(LISTED) METHOD(_bind, METH_O));
+PLACED_TYPE(Walk, walk_type);

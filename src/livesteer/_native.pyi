@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.model.entries import Entry
+from livesteer.model.entries import Command, Entry
 
 _Buffer = bytes | bytearray | memoryview | np.ndarray
 _Floats = tuple[float, ...]
@@ -231,6 +231,26 @@ class Held:
         """Hold the entries that continue the chain. False if one doesn't, or its large arrays aren't here."""
     def advance(self) -> Entry:
         """Count the first pending entry as applied."""
+
+class Trials:
+    """The base of rank/commands/tentative.py's `Tentative`."""
+
+    def _bind(self, parts: dict[str, object], /) -> None: ...
+    def _run(self, commands: list[Command], is_harmless: Callable[[], bool] | None, /) -> list[float]: ...
+    def usual_entries(self, last: int, /) -> list[Command] | None:
+        """A shortcut for `Commands.choose`, at a boundary that has no needs. It gives None in any doubt.
+
+        Otherwise these are the entries up to `last`. All may share a vote, and none runs a handler or a reaction.
+        """
+    def passes_by(self, command: Command, /) -> bool:
+        """Whether it is a known kind of write, to a box that has none of this rank's cells. It reads no field."""
+    def count(self, votes: Sequence[float], frontier: int, /) -> tuple[bool, bool]:
+        """Take back what doesn't stand. All ranks hold the same entries up to `frontier`.
+
+        Returns whether the list that all ranks share has stood whole, and whether this rank had nothing to take back.
+        """
+    def note_passed(self) -> None:
+        """Apply the new entries that have passed their vote, up to one that has a handler or a reaction."""
 
 ENTRY_WORDS: int
 

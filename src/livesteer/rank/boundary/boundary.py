@@ -332,7 +332,7 @@ class Boundary(_native.Walk):
             "sensor": self._sensor, "accounts": self.accounts, "rhythm": self._rhythm, "situation": self.situation,
             "due": self.situation.due, "looking": self.looking, "presenter": self.presenter, "duties": self._duties,
             "publisher": self._publisher, "bindings": self._bindings, "objects": self._objects,
-            "tentative": commands.tentative, "lane": self.presenter.lane,
+            "tentative": commands.tentative, "deletions": commands.deletions, "lane": self.presenter.lane,
         })  # fmt: skip
 
     def _meets_to_rest(self) -> bool:
@@ -466,8 +466,10 @@ class Boundary(_native.Walk):
 
         False if the last of them has a handler or a reaction.
         """
+        last, runs_solver = self._voter.ballot.frontier, False
         self._begin_first()
-        first, last, runs_solver = self._commands.choose(self._voter.ballot.frontier, self._may_meet, self._commanding)
+        if self._commanding or (first := self._commands.tentative.usual_entries(last)) is None:
+            first, last, runs_solver = self._commands.choose(last, self._may_meet())
         self.situation.due.last = last
         self._commanding |= last > self._ledger.applied
         votes += self._end_first(first)

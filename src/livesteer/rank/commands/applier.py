@@ -90,9 +90,18 @@ class Trial(Struct, gc=False):
     is_checked: bool = False  # True if only the command's handler has yet to run.
     cost_s: float = 0.0
 
+    def agree(self, agreed: Result | None) -> None:
+        """Take the fate that the vote has found. There is none if the command has only been checked on some rank."""
+        if agreed and self.result:
+            self.result = replace(self.result, fate=agreed.fate, decided=True)
+        else:
+            self.result = self.hand_over = None
+
 
 class Applier:
     """Holds the objects that commands go to, and what earlier votes have shown about their declarations."""
+
+    __slots__ = ("__dict__", "held_back", "is_first_attempt")  # native/trials.c uses these in place.
 
     def __init__(
         self,
@@ -108,19 +117,21 @@ class Applier:
         self.values_elsewhere: dict[str, dict[str, Any]] = {}
         self.verdicts = Verdicts(comm, failures)
         self.rules = CURRENT  # Those of the command that is running.
+        # Whether a command is a write to a box that has none of this rank's cells. `Tentative` gives this function.
+        self.passes_by: Callable[[Command], bool]
         self._comm = comm
         self._bindings = bindings
         bindings.guard_edit = partial(guard_edit, bindings)
         self._reactions = reactions
         self._incarnations = incarnations
         self._failures = failures
-        self._is_first_attempt = is_first_attempt
-        self._found: set[Hashable] = set()  # The forms of command that some rank has declared.
-        self._holders: dict[str, int] = {}  # The first rank with each parameters object that some rank lacks.
+        self.is_first_attempt = is_first_attempt
+        self.found: set[Hashable] = set()  # The forms of command that some rank has declared.
+        self.holders: dict[str, int] = {}  # The first rank with each parameters object that some rank lacks.
         self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a built-in write.
         # The fields whose built-in writes run the solver's code on some rank, with what they run.
         self._watched: dict[Hashable, float] = {}
-        self._remote: set[Hashable] = set()  # Those of them that are on a device.
+        self.remote: set[Hashable] = set()  # Those of them that are on a device.
         self._whereabouts = Whereabouts(comm, None)
         self._has_put_back = False  # True if the failed command had written something, and that has been put back.
         self._dealt = 0  # What `_digest_pieces` has found for this command, if it has been asked early.
@@ -179,11 +190,11 @@ class Applier:
 
     def may_try(self, command: Command) -> bool:
         """Whether it may be given to `try_out`, before the vote on it. The same on all ranks."""
-        if not command.key or command.blob or command.precedes or command.key in self._holders:
+        if not command.key or command.blob or command.precedes or command.key in self.holders:
             return False
         if command.builtin and (command.surveyed or "ids" in command.args):
             return False
-        if command.builtin and self._remote and _field_of(command) in self._remote:
+        if command.builtin and self.remote and _field_of(command) in self.remote:
             return False
         return command.format == FORMAT or rules_of(command.format).puts_back
 
@@ -199,7 +210,7 @@ class Applier:
         if bindings.stale:
             self._update_objects(command, rules_of(command.format))
         target = self.targets.get(command.key)
-        is_missed = command.builtin and self._passes_by(target, command)
+        is_missed = self.passes_by(command)
         if is_missed and not self._reactions.follow(command.effects):
             return Trial(command, MISSED)
         self._begin(rules_of(command.format))
@@ -226,9 +237,9 @@ class Applier:
 
     def note_declared(self, command: Command) -> None:
         """A vote has found that some rank has the command, as it was logged."""
-        if len(self._found) > _FORMS_MAX:
-            self._found.clear()
-        self._found.add(command.key if self._is_first_attempt else self._form_of(command))
+        if (form := self.form_of(command)) not in self.found and len(self.found) > _FORMS_MAX:
+            self.found.clear()
+        self.found.add(form)
 
     def vet_action(self, parts: Sequence[Command], objection: str) -> Result | None:
         """Why a schedule can't be kept. `objection` is the same on all ranks. Collective."""
@@ -296,14 +307,6 @@ class Applier:
                 proposal.ask()
             self._bindings.edited &= edited  # What it has edited is not the command's doing.
 
-    def _passes_by(self, target: Steerable | None, command: Command) -> bool:
-        """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
-        args = command.args
-        if not isinstance(target, Mesh) or "value" not in args or "ids" in args or type(args.get("region")) is not list:
-            return False
-        form = command.key if self._is_first_attempt else self._form_of(command)
-        return form in self._found and target.lacks(args.get("field"), args["region"])
-
     def _sets_plain_values(self, command: Command) -> bool:
         """Whether it is a set of parameters that can't fail, and so needs no word from the other ranks."""
         if not (command.builtin and isinstance(target := self.targets.get(command.key), Parameters)) or command.blob:
@@ -316,7 +319,7 @@ class Applier:
         """Whether a vote has found it declared, on all ranks if it is of parameters, and its object still exists."""
         name = name_in(command.key)
         exists = command.key == f"{name}#{self._incarnations.get(name, 0)}"
-        return exists and self._form_of(command) in self._found and command.key not in self._holders
+        return exists and self.form_of(command) in self.found and command.key not in self.holders
 
     def _with_changes(self, command: Command, result: Result) -> Result:
         """Add what a failure has left edited. Collective."""
@@ -348,7 +351,7 @@ class Applier:
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays, is_whole=True)
         target = self.targets.get(command.key)
         staged: Staged | None
-        if not command.surveyed and self._passes_by(target, command):
+        if not command.surveyed and self.passes_by(command):
             found: dict[str, Any] = {}
             finding = MISSED
             staged = UNTOUCHED
@@ -368,14 +371,14 @@ class Applier:
             return Result("deleted", error=f"no rank has {name!r} any more")
         return None
 
-    def _form_of(self, command: Command) -> Hashable:
+    def form_of(self, command: Command) -> Hashable:
         """What the declarations must allow. In the first attempt, the gateway has checked against those very ones."""
-        if self._is_first_attempt:
+        if self.is_first_attempt:
             return command.key
         return command.key, command.name, command.builtin, *command.args, *command.units.items()
 
     def _is_in_doubt(self, command: Command) -> bool:
-        if self._form_of(command) not in self._found or command.key in self._holders:
+        if self.form_of(command) not in self.found or command.key in self.holders:
             return True
         if not command.builtin:
             return False
@@ -403,7 +406,7 @@ class Applier:
         """What this rank has against a command. A request is staged too, and so is a write with `found`."""
         if (target := self.targets.get(command.key)) is None:
             return _ABSENT, None
-        if not self._is_first_attempt and (lack := _undeclared(target.spec, command)):
+        if not self.is_first_attempt and (lack := _undeclared(target.spec, command)):
             return lack, None
         cause = Cause.INPUT
         try:
@@ -498,11 +501,11 @@ class Applier:
     def _note_vetted(self, command: Command, holder: int | None, watched: float) -> None:
         self.note_declared(command)
         self._watched[field := _field_of(command)] = watched
-        (self._remote.add if watched == _REMOTE else self._remote.discard)(field)
+        (self.remote.add if watched == _REMOTE else self.remote.discard)(field)
         if holder is None:
-            self._holders.pop(command.key, None)
+            self.holders.pop(command.key, None)
         else:
-            self._holders[command.key] = holder
+            self.holders[command.key] = holder
 
     def _run_group(self, parts: Sequence[Command], uploaded: Arrays, firm: Outcome | None) -> Result:
         """Every check comes before any handler, and a handler that raises on any rank ends the group on all."""
@@ -540,7 +543,7 @@ class Applier:
         if result.fate == "failed" and originals and 1 < len(results) <= first_own + 1:
             by_solver = set(self._bindings.edited)
             if self._take_back(originals, left, firm if firm and firm.part == result.part else None):
-                for part in [it for it in parts[: len(results)] if it.builtin and it.key in self._holders]:
+                for part in [it for it in parts[: len(results)] if it.builtin and it.key in self.holders]:
                     self._share_values(part)
                 self._bindings.edited &= by_solver
                 self._by_builtin.clear()
@@ -635,14 +638,14 @@ class Applier:
         self._bindings.end_bounds()
         if agreed:
             result = replace(result, fate=agreed, decided=True)
-        elif may_fail or command.key in self._holders:  # All ranks keep or end a parameter's series by this fate.
+        elif may_fail or command.key in self.holders:  # All ranks keep or end a parameter's series by this fate.
             result = self.verdicts.conclude(result, is_whole and not self._reactions.follow(command.effects))
         is_put_back = originals and puts_back and result.fate == "failed" and self._put_back(originals, edited)
         if originals and earlier and not is_put_back:
             earlier.extend(originals)
         if not command.builtin:
             self.doubt_bindings()
-        if command.key in self._holders and self.rules.vets_first:
+        if command.key in self.holders and self.rules.vets_first:
             self._share_values(command)
         if (error := self._reactions.run(command.effects)) is None:
             return result
@@ -731,7 +734,7 @@ class Applier:
     def _share_values(self, command: Command) -> None:
         """Collective. A rank that declares these parameters later must start from what commands have made of them."""
         target = self.targets.get(command.key)
-        root = self._holders[command.key]
+        root = self.holders[command.key]
         data = None
         if isinstance(target, Parameters) and root == self._comm.rank:
             names = [*command.args, *[it.param for it in command.uploads]] if command.builtin else target.values

@@ -53,9 +53,7 @@ from livesteer.model.entries import (
     Plan,
     Progress,
     Script,
-    client_in_log,
     genesis,
-    name_of,
     short_hash,
     unknown_kind,
 )
@@ -83,7 +81,7 @@ from livesteer.rank.commands.verdicts import Result, refusal
 from livesteer.rank.log.deletions import Deletions
 from livesteer.rank.log.ending import Sealer, cannot_pass
 from livesteer.rank.log.fates import Fates
-from livesteer.rank.log.ledger import Ledger, decode_command
+from livesteer.rank.log.ledger import Ledger, decode_command, name_in_log
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.log.payloads import Payloads
 from livesteer.rank.log.repeats import FINAL, Repeats
@@ -114,8 +112,17 @@ _NO_ROOM = "other tracks, records and alarms have left the budget no room for it
 class Commands:
     """The state that commands have left in force, the entries yet to apply, and the `phase` of the solver's calls."""
 
-    # native/step.c uses these in place.
-    __slots__ = ("__dict__", "__weakref__", "applying", "habits", "holds_errors", "phase")
+    # native/step.c and native/trials.c use these in place.
+    __slots__ = (
+        "__dict__",
+        "__weakref__",
+        "applying",
+        "habits",
+        "held_through",
+        "holds_errors",
+        "phase",
+        "repeated_at",
+    )
 
     def __init__(
         self,
@@ -162,7 +169,9 @@ class Commands:
         self._kinds = set(resumed.kinds)  # The state is made of entries of these kinds.
         self._names = deque(resumed.names, BACKLOG_MAX)
         self._held_until = -math.inf  # The next entry comes after this step.
-        self._repeated_at = -math.inf  # A new command's sender may have seen what ran at this step, effects and all.
+        # Nothing that an earlier attempt has done holds back an entry after this step.
+        self.held_through = max([self._repeats.acted_step, *[step for _, step in script.holds]])
+        self.repeated_at = -math.inf  # A new command's sender may have seen what ran at this step, effects and all.
 
         # What runs commands, and what they have left in force.
         self.failures = Failures(self._comm)
@@ -171,7 +180,6 @@ class Commands:
             self._comm, bindings, self._reactions, self.incarnations, self.failures, self._attempt == 1
         )
         self.verdicts = self._applier.verdicts
-        self.tentative = Tentative(self._applier, self.failures, self._outcomes.lap_s)
         self.targets = self._applier.targets
         self.values_elsewhere = self._applier.values_elsewhere
         self.orders: Monitors = codec.decoder(Monitors).decode(resumed.orders) if resumed.orders else Monitors()
@@ -204,6 +212,11 @@ class Commands:
         self._acting = 0  # The action of the schedule with this index is running.
         self._owing = 0  # The reactions that series share see the index of the newest. It is 0 before format 6.
 
+        self.tentative = Tentative(
+            self._applier, self.failures, self._outcomes.lap_s, commands=self, ledger=self.ledger, bindings=bindings,
+            reactions=self._reactions, by_effect=self._reactions.by_effect, timeline=self.timeline, plans=self._plans,
+            payloads=self.payloads, fates=self._fates, names=self._names,
+        )  # fmt: skip
         self.payloads.skipped = frozenset(script.skipped)
         self.payloads.added = script.out_of_turn.keys()
         self.payloads.expect_script(resumed.index + len(script.entries))
@@ -292,7 +305,7 @@ class Commands:
         """Call it first at a boundary. One that follows a published step need only set the phase."""
         self.move(APPLY)
         if self._reactions.effects and self.timeline.step == self.resumed.step:
-            self._repeated_at = step
+            self.repeated_at = step
 
     def update_objects(self) -> None:
         """Have the solver set its tables, unless that would come between a command and its reaction."""
@@ -322,7 +335,7 @@ class Commands:
         self._plans.put_back_early()
         self.verdicts.note_own_change()
 
-    def choose(self, ready: int, may_meet: Callable[[], bool], has_needs: bool) -> tuple[list[Command], int, bool]:
+    def choose(self, ready: int, may_meet: bool) -> tuple[list[Command], int, bool]:
         """For `end_step`: the entries up to `ready` that run before its reduction, and the last that it is to apply.
 
         Entries that need a collective of their own wait unless the ranks `may_meet`. Those that follow the last of them
@@ -332,14 +345,11 @@ class Commands:
         applied = self.ledger.applied
         if self._attempt > 1:
             self._out_of_turn.find(ready)
-            has_needs |= bool(self._out_of_turn.waiting)
-        if has_needs and self.needs() & needs.BARS_RUNNING_FIRST:
-            return [], ready if may_meet() else applied, False
+        if self.needs() & needs.BARS_RUNNING_FIRST:
+            return [], ready if may_meet else applied, False
         first, runs_solver = self._sharing_a_vote(ready)
         last = applied + len(first)
-        if last == ready and not runs_solver:
-            return first, last, False
-        if not may_meet():
+        if not may_meet:
             return (first[:-1], last - 1, False) if runs_solver else (first, last, False)
         if last < ready:
             if self._repeats.steps or len(first) == COMMANDS_MAX:
@@ -370,7 +380,7 @@ class Commands:
     def conclude_passed(self, batch_s: float, aftermath_s: float) -> frozenset[str]:
         """In place of `apply` and `publish`, once all its entries have passed. See `note_cost` and `add_cost`."""
         self.changes += 1
-        self._note_passed()
+        self.tentative.note_passed()
         self.note_cost(batch_s)
         if self._fates.unwritten:
             self._uncounted.sensor.receipted_s -= min(self._fates.unwritten[0].cost_s, _WARMING_S)
@@ -633,7 +643,7 @@ class Commands:
         return self.timeline.step + (self.phase >= SEALED or self.pauses.paused)
 
     def _is_past(self, held_until: float) -> bool:
-        return self._unseen_step > max(held_until, self._repeated_at, self._repeats.acted_step)
+        return self._unseen_step > max(held_until, self.repeated_at, self._repeats.acted_step)
 
     def _waits_for_publish(self) -> bool:
         """Whether closing applied the next entry to an object that the solver has yet to declare. Collective.
@@ -685,8 +695,10 @@ class Commands:
                 self._react_to_series(decode_command(self.ledger.pending[0].body))
             if may_share and not self.tentative.passed and self.ledger.applied + 1 != self.tentative.stopped_at:
                 may_share = self._share_a_vote(last)
-            if self.tentative.passed and not self._repeats.steps and self._note_passed():
-                continue
+            if (passed := len(self.tentative.passed)) and not self._repeats.steps:
+                self.tentative.note_passed()
+                if len(self.tentative.passed) < passed:
+                    continue
             self.verdicts.more_follow = self.ledger.applied + 1 < last and not self._repeats.steps
             if not (command := self._apply_entry(passed=self.tentative.take() if self.tentative.passed else None)):
                 continue
@@ -697,29 +709,6 @@ class Commands:
                 last = 0
         if additions:
             self._run_additions(additions, math.inf)
-
-    def _note_passed(self) -> bool:
-        """The short way for new entries that have run, passed their vote and have no reaction. False if none has."""
-        passed, ledger, timeline, reactions = self.tentative.passed, self.ledger, self.timeline, self._reactions
-        first = ledger.applied
-        reactions.ignores_stop = False
-        while passed:
-            trial = passed[0]
-            command, result = trial.command, trial.result
-            if result is None or (len(passed) == 1 and reactions.follow(command.effects)):
-                break
-            self.tentative.take()
-            index, _, digest = astuple(ledger.advance())
-            self._names.append(name_of(client_in_log(command.user, command.client), command.seq))
-            if trial.hand_over:
-                trial.hand_over()
-            reactions.effects.update(("applied", *command.effects))
-            if self._plans.held:
-                self._plans.note_run(command, result)
-            receipt = Receipt(ENTRIES, index, index, short_hash(digest), timeline.step, timeline.time, *astuple(result))
-            receipt.closing, receipt.cost_s = self.phase is CLOSED, trial.cost_s
-            self._fates.note(receipt)
-        return ledger.applied > first
 
     def runs_solver(self, command: Command) -> bool:
         """Whether it runs a handler or a reaction now."""
@@ -808,7 +797,7 @@ class Commands:
         entry = self.ledger.advance()
         index = entry.index
         command = passed.command if passed else decode_command(entry.body)
-        self._names.append(name_of(client_in_log(command.user, command.client), command.seq))
+        self._names.append(name_in_log(command))
         step = saved.step if saved and saved.status == "skipped" else self.timeline.step
         if passed:
             result = self._finish(passed, saved)
@@ -848,7 +837,7 @@ class Commands:
         else:
             arrays = self.payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
-        self._repeated_at = self.timeline.step if saved else self._repeated_at
+        self.repeated_at = self.timeline.step if saved else self.repeated_at
         receipt = Receipt(
             ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self.timeline.time, *astuple(result)
         )
@@ -1160,7 +1149,7 @@ class Commands:
             self._react_to_series(action)
         if saved:
             self._repeats.note_run(index)
-            self._repeated_at = self.timeline.step
+            self.repeated_at = self.timeline.step
         if saved and saved.status in FINAL:
             self._acting = index if schedule.format else 0
             receipt = self._outcomes.note_action(index, self._refuse_again(index, action, saved, rules))

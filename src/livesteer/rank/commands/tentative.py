@@ -15,17 +15,23 @@ by stopping the water in a cell that is now dry. What it changes in the written 
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 
-from msgspec.structs import replace
+from msgspec import Struct
+from msgspec.structs import astuple
 
-from livesteer.model.entries import FATES, Command
+from livesteer._native import Trials
+from livesteer.model.entries import FATES, FORMAT, Command
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands.applier import MISSED, Applier, Trial
 from livesteer.rank.commands.side_effects import SideEffects
 from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result
+from livesteer.rank.log.ledger import decode_command, name_in_log
+from livesteer.rank.objects.objects import Mesh
+from livesteer.rank.phase import CLOSED
+from livesteer.wire.receipts import ENTRIES, Receipt
 
 COMMANDS_MAX = 256  # in one list
 _BYTES_MAX = 32 << 20  # A rank that keeps so much of what it has overwritten stops.
@@ -33,22 +39,32 @@ _BYTES_MAX = 32 << 20  # A rank that keeps so much of what it has overwritten st
 UNABLE, STOPPED = -3.0, -2.0  # A rank has stopped at one that it was unable to do, or for other reasons.
 _CHECKED = -1.0
 _VOTES = {fate: float(place) for place, fate in enumerate(FATES)}
-_DELETED = _VOTES["deleted"]
-_AGREED = {vote: Result(fate, True) for fate, vote in _VOTES.items()}  # for a rank that has had no part in a command
 
 
-class Tentative:
-    """`run` and then `count` fill `passed`, which the batch empties in the log's order with `take`.
+class _Terms(Struct):
+    """The constants that native/trials.c uses."""
 
-    One of those has no `result` if it has only been checked, and has yet to run.
+    commands_max: int
+    agreed: dict[
+        float, Result | None
+    ]  # By each vote that lets a command stand: its result on a rank with no part in it.
+    format: int = FORMAT
+    missed: Result = MISSED
+    missed_vote: float = _VOTES["missed"]
+    entries: int = ENTRIES
+    closed: int = CLOSED
+
+
+class Tentative(Trials):
+    """`run` and then `count` fill `passed`, which the batch empties in the log's order, with `take` or `note_passed`.
+
+    One of those has no `result` if it has only been checked, and has yet to run. The loops are in native/trials.c.
     """
 
-    __slots__ = (
-        *("_applier", "_count", "_done", "_failures", "_first", "_lap_s", "_may_run", "_shared", "_side_effects"),
-        *("has_written", "index", "passed", "stopped_at"),
-    )
+    __slots__ = ("_applier", "_done", "_failures", "_kept_bytes", "_lap_s", "_side_effects", "passed")
 
-    def __init__(self, applier: Applier, failures: Failures, lap_s: Callable[[], float]) -> None:
+    def __init__(self, applier: Applier, failures: Failures, lap_s: Callable[[], float], **parts: object) -> None:
+        """`parts` are those of `Commands` that native/trials.c names."""
         self.index = 0  # The command with this index is running.
         self.stopped_at = 0  # Some rank has stopped at the command with this index, so it is to run alone.
         self.passed: deque[Trial] = deque()
@@ -61,7 +77,16 @@ class Tentative:
         self._first = 0  # The first of them has this index.
         self._shared = 0  # So many of them are on every rank's list.
         self._may_run = True  # False once this rank has stopped.
+        self._kept_bytes = 0
         self._done: deque[Trial] = deque()  # This rank could take these back.
+        agreed = {vote: Result(fate, True) for fate, vote in _VOTES.items() if vote < _VOTES["deleted"]}
+        self._bind(parts | {
+            "terms": _Terms(COMMANDS_MAX, {_CHECKED: None, **agreed}), "applier": applier, "targets": applier.targets,
+            "found": applier.found, "holders": applier.holders, "remote": applier.remote, "passed": self.passed,
+            "done": self._done, "lap_s": lap_s, "decode": decode_command, "name_of": name_in_log, "astuple": astuple,
+            "Mesh": Mesh, "Trial": Trial, "Receipt": Receipt,
+        })  # fmt: skip
+        applier.passes_by = self.passes_by
 
     def run(
         self, commands: list[Command], applied: int, may_run: bool, is_harmless: Callable[[], bool] | None = None
@@ -70,59 +95,30 @@ class Tentative:
 
         With `is_harmless` they run ahead. It is asked after each that has changed something here.
         """
-        applier, votes, kept_bytes = self._applier, [], 0
         if not self._count:
             self._first, self._shared, self._may_run = applied + 1, 0 if is_harmless else len(commands), may_run
-            applier.held_back = []
-        try:
-            for command in commands:
-                self.index = self._first + self._count
-                self._count += 1
-                if not self._may_run:
-                    if not (command.builtin or command.queued):  # A handler's check may communicate.
-                        applier.try_out(command)
-                    votes.append(STOPPED)
-                    continue
-                self._done.append(trial := applier.try_out(command))
-                trial.cost_s = self._lap_s()
-                if trial.result is None:
-                    vote = UNABLE if not trial.is_checked else STOPPED if is_harmless else _CHECKED
-                elif trial.originals and is_harmless and not self._side_effects.keep(trial.originals, is_harmless):
-                    vote = STOPPED
-                else:
-                    vote = _VOTES[trial.result.fate]
-                votes.append(vote)
-                if trial.originals:
-                    self.has_written = True
-                    kept_bytes += trial.originals.nbytes
-                self._may_run = vote > _CHECKED and kept_bytes < _BYTES_MAX
-        finally:
-            self.index = 0
-        return votes
+            self._applier.held_back = []
+        self._kept_bytes = 0
+        return self._run(commands, is_harmless)
 
-    def count(self, votes: Sequence[float], frontier: int) -> tuple[bool, bool]:
-        """Take back what doesn't stand. All ranks hold the same entries up to `frontier`.
-
-        Returns whether the list that all ranks share has stood whole, and whether this rank had nothing to take back.
-        """
-        if not self._count:
-            return True, True
-        passed, self._count, self.has_written = self.passed, 0, False
-        for trial in self._done:
-            vote = votes[len(passed)]
-            if not STOPPED < vote < _DELETED or self._first + len(passed) > frontier:
-                break
-            passed.append(trial)
-            self._applier.note_declared(trial.command)
-            if vote == _CHECKED:
-                trial.result = trial.hand_over = None
-                break
-            assert trial.result
-            agreed = _AGREED[vote]
-            trial.result = agreed if trial.result is MISSED else replace(trial.result, fate=agreed.fate, decided=True)
-        if not (is_whole := len(passed) >= self._shared):
-            self.stopped_at = self._first + len(passed)
-        return is_whole, not self._take_back(len(passed))
+    def _try(self, command: Command, is_harmless: Callable[[], bool] | None) -> float:
+        if not self._may_run:
+            if not (command.builtin or command.queued):  # A handler's check may communicate.
+                self._applier.try_out(command)
+            return STOPPED
+        self._done.append(trial := self._applier.try_out(command))
+        trial.cost_s = self._lap_s()
+        if trial.originals:
+            self.has_written = True
+            self._kept_bytes += trial.originals.nbytes
+        if trial.result is None:
+            vote = UNABLE if not trial.is_checked else STOPPED if is_harmless else _CHECKED
+        elif trial.originals and is_harmless and not self._side_effects.keep(trial.originals, is_harmless):
+            vote = STOPPED
+        else:
+            vote = _VOTES[trial.result.fate]
+        self._may_run = vote > _CHECKED and self._kept_bytes < _BYTES_MAX
+        return vote
 
     def take(self) -> Trial:
         """The first of those that have passed. It can no longer be taken back."""

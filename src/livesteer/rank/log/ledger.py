@@ -15,7 +15,9 @@ from livesteer.model.entries import (
     Command,
     Entry,
     chain,
+    client_in_log,
     is_firing,
+    name_of,
     short_hash,
 )
 from livesteer.wire import codec
@@ -28,6 +30,10 @@ BLOB_KEY = codec.encode("blob")
 def may_have_blobs(body: bytes) -> bool:
     """Looking is quicker than decoding."""
     return BLOB_KEY in body
+
+
+def name_in_log(command: Command) -> int:
+    return name_of(client_in_log(command.user, command.client), command.seq)
 
 
 class Ledger(Held):
