@@ -16,7 +16,7 @@ static _Thread_local struct {
     bool opened;
     int fd; /* negative if the kernel keeps no count */
     /* Running totals, as `explain_absence` last found them. */
-    long sleeps;
+    long sleeps, faults;
     double absent_s, unqueued_s, stolen_s, kept_off_s;
 } thread;
 static pthread_key_t closer;
@@ -80,7 +80,7 @@ static void explain_absence(Clocks *read) {
         if (after_s - read->held_s <= READING_S_MAX || tries == 3) break;
         read_plainly(read);
     }
-    thread.absent_s = read->held_s - read->cpu_s;
+    thread.absent_s = read->held_s - read->cpu_s, thread.faults = usage.ru_majflt;
     if (waited_s < 0) return;
     double unqueued_s = thread.absent_s - waited_s;
     if (thread.unqueued_s && usage.ru_nvcsw == thread.sleeps) thread.stolen_s += unqueued_s - thread.unqueued_s;
@@ -93,7 +93,7 @@ Clocks read_clocks(void) {
     Clocks read;
     read_plainly(&read);
     if (fabs(read.held_s - read.cpu_s - thread.absent_s) > ABSENCE_S_MIN) explain_absence(&read);
-    read.held_s -= thread.kept_off_s;
+    read.held_s -= thread.kept_off_s, read.faults = thread.faults;
     return read;
 }
 

@@ -11,6 +11,10 @@ enum { RANKS, AGENT };
 enum { ELSEWHERE, LEFT_AT = 5, LONGEST_CALLS, LAST_BUSY };
 #define USUAL_BALLOTS 16
 #define DELAYS_MAX 32 /* A longer wait may be a pause, which says nothing of the next steps. */
+#define SLOW_S 1e-3
+#define QUICK_S_USUAL 5e-5
+#define NOTING_GAP_S 1e-4 /* The CPU clock takes a system call. */
+#define LEAP 3.0 /* as in budget/weights.py */
 #define HASTE 4.0     /* Steering's time shortens a period by so many times as much, so that overload is met sooner. */
 #define PERIOD_S 0.5  /* as in budget/rhythm.py */
 enum { COMMANDS = 1, OWN_KINDS = 6 };
@@ -47,16 +51,35 @@ INLINE Totals totals(const Sums *it, double *table) {
 
 INLINE double excess(double a, double b) { return a > b ? a - b : 0; }
 
-int sums_now(Sums *it, double *now) { return read_clock(it, NAME("now_s"), CLOCK_MONOTONIC, now); }
+/* Read it as a quick call begins or ends. Unless it has only just done so, it also notes the thread's absence. */
+int sums_now(Sums *it, double *now) {
+    double cpu_s;
+    if (read_clock(it, NAME("now_s"), CLOCK_MONOTONIC, now)) return -1;
+    if (*now < it->absent_at + NOTING_GAP_S) return 0;
+    if (read_clock(it, NAME("cpu_s"), CLOCK_THREAD_CPUTIME_ID, &cpu_s)) return -1;
+    it->absent_s = *now - cpu_s, it->absent_at = *now;
+    return 0;
+}
 
-/* No time is counted twice. A boundary's quick call that seems to take over a millisecond has lost its core. */
+/* No time is counted twice. The thread's absence comes off, if that was noted as the call began. Otherwise it is only
+ * the most that the call can have lost, and comes off a slow one. */
 int sums_add_quick(Sums *it, double began) {
-    double now;
-    if (sums_now(it, &now)) return -1;
-    double spent_s = now - (began > it->aside_until ? began : it->aside_until);
-    it->quick_s += spent_s < 1e-3 ? spent_s : 5e-5;
+    double now, *table = table_at(it), absent_s = it->absent_s, from = fmax(began, it->aside_until);
+    bool was_noted = from < it->absent_at + NOTING_GAP_S;
+    if (!table || sums_now(it, &now)) return -1;
+    double spent_s = now - from, lost_s = was_noted || spent_s > SLOW_S ? fabs(it->absent_s - absent_s) : 0;
+    spent_s = fmax(spent_s - lost_s, fmin(spent_s, QUICK_S_USUAL));
+    it->quick_s += spent_s;
+    own_row(it, table)[RANKS] += spent_s; /* at once, or ranks that share the core would find it in different steps */
     it->aside_until = now;
     return 0;
+}
+
+/* On a node that usually waits long, what is beyond `usual_s` is taken for a stall. */
+static double without_stall(const Sums *it, double spent_s, double *usual_s) {
+    double believed_s = fmin(spent_s, fmax(*usual_s, spent_s - 2 * it->usual_slack_s));
+    *usual_s += (fmin(spent_s, LEAP * *usual_s + SLOW_S) - *usual_s) / USUAL_BALLOTS;
+    return believed_s;
 }
 
 /* Other ranks may have worked while this one was blocked. A total goes back if the board is a new one. */
@@ -64,7 +87,6 @@ int sums_cast(Sums *it, double now, double times[TIMES]) {
     double core = sched_getcpu(), *table;
     if (read_replaced(it, NAME("core"), &core) < 0 || !(table = table_at(it))) return -1;
     double own_s = it->quick_s + it->cpu_s + it->blocked_s, slower_s = (it->slowness - 1) * (own_s - it->blocked_s);
-    own_row(it, table)[RANKS] += it->quick_s;
     it->upkeep_s += it->quick_s;
     it->quick_s = it->cpu_s = it->blocked_s = 0;
     Totals before = it->seen, after = totals(it, table);
@@ -80,12 +102,11 @@ int sums_cast(Sums *it, double now, double times[TIMES]) {
     double felt = it->felt * it->slowness;
     double calls_s = own_s + slower_s + felt * mates_s + elsewhere_s, taken_s = calls_s + felt * agent_s;
     times[UNSTEERED] = times[BUSY] - taken_s;
-    times[IN_CALLS] = fmin(calls_s, fmax(it->usual_calls_s, calls_s - 2 * it->usual_slack_s));
-    it->usual_calls_s += (calls_s - it->usual_calls_s) / USUAL_BALLOTS;
+    times[IN_CALLS] = without_stall(it, calls_s, &it->usual_calls_s);
     times[TAKEN] = excess(taken_s, it->lead_s);
     it->lead_s = 0;
     table[LONGEST_CALLS] = fmax(table[LONGEST_CALLS], times[IN_CALLS]);
-    times[BUSY_AND_AGENT] = times[BUSY] + felt * agent_s;
+    times[BUSY_AND_AGENT] = times[BUSY] + without_stall(it, felt * agent_s, &it->usual_agent_s);
     times[BUSY_AND_CALLS] = times[BUSY] + table[LONGEST_CALLS];
     it->cast_at = now;
     return 0;
@@ -145,9 +166,9 @@ static int spend(Sums *it, long kind, double cpu_s, double held_s, double *spent
 
 /* A thread that is stopped looks like one that blocks. But a call can block only in a collective, or in the solver's own
  * code. So `began_s` is by a clock that stands still for any other time in which the thread doesn't run.
- * With a device, or with other Python threads, any call can block, and all of that time counts. */
+ * With a device or other Python threads, or if it has waited for a page of a file, all of that time counts. */
 int sums_begin(Sums *it) {
-    Clocks read;
+    Clocks read = {0};
     int status = read_replaced(it, NAME("held_s"), &read.held_s);
     if (status > 0)
         read = read_clocks();
@@ -159,7 +180,9 @@ int sums_begin(Sums *it) {
     Py_XDECREF(given);
     if (solver_s == -1 && PyErr_Occurred()) return -1;
     double explained_s = (cpu_s - it->read_cpu_s) + (solver_s - it->read_solver_s) + it->asleep_s;
-    if (solver_s < INFINITY && !it->shares_python) it->lost_s += excess(held_s - it->read_held_s, explained_s);
+    bool may_block = solver_s == INFINITY || it->shares_python || read.faults != it->read_faults;
+    if (!may_block) it->lost_s += excess(held_s - it->read_held_s, explained_s);
+    it->read_faults = read.faults;
     it->read_held_s = held_s, it->read_cpu_s = cpu_s, it->read_solver_s = solver_s;
     it->began_s = held_s - it->lost_s, it->began_cpu_s = cpu_s;
     it->waited_s = it->spun_s = it->asleep_s = 0;
@@ -190,8 +213,8 @@ static PyObject *end(Sums *it, PyObject *given) {
 static PyObject *add(Sums *it, PyObject *args) {
     long kind;
     double cpu_s, held_s = 0, spent_s;
-    if (!PyArg_ParseTuple(args, "ld|d", &kind, &cpu_s, &held_s) || spend(it, kind, cpu_s, held_s, &spent_s)) return NULL;
-    return PyFloat_FromDouble(spent_s);
+    if (!PyArg_ParseTuple(args, "ld|d", &kind, &cpu_s, &held_s)) return NULL;
+    return spend(it, kind, cpu_s, held_s, &spent_s) ? NULL : PyFloat_FromDouble(spent_s);
 }
 
 static PyObject *add_quick(Sums *it, PyObject *given) {

@@ -9,6 +9,7 @@ typedef struct {
 
 typedef struct {
     double held_s, cpu_s;
+    long faults; /* So often the thread has waited for a page of a file. */
 } Clocks;
 
 /* These are in clocks.c. */
@@ -23,10 +24,12 @@ typedef struct {
     double first, felt, slowness;
     double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
     double read_held_s, read_cpu_s, read_solver_s, asleep_s, lost_s; /* for `sums_begin` */
+    long read_faults;
     char shares_python;
+    double absent_s, absent_at; /* how long the thread had been without its core in all, and when that was */
     double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
     double cast_at, left_at, busy_from, busy_s, lead_s;         /* of that ballot */
-    double usual_calls_s, usual_slack_s; /* of this rank, and of its whole node */
+    double usual_calls_s, usual_agent_s, usual_slack_s; /* The last is of this rank's whole node. */
     long core;
     Totals seen;
     double period_s, upkeep_s, mates_s, agent_s, elsewhere_s, slack_s, commanded_s, drift_s; /* in this period */

@@ -81,3 +81,19 @@ def test_a_frame_that_was_spared_the_fetching_of_its_arrays_does_not_set_their_p
     for number, spent_s in enumerate((1e-4, 0.6, 0.6, 1e-4, 0.6)):
         publisher.note_frame(spent_s, afresh=number < 3)
     assert min(publisher.plan_frames(True, 0.0) for _ in range(30)) > 0.5
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_weight_stays_low_though_a_quarter_of_its_readings_have_a_stall(seed):
+    random, scheduler, weights_s, served = Random(seed), Scheduler(3.0, 5.0), [], 0
+    for _ in range(1000):
+        scheduler.earn(0.1, 0.002)
+        served += ask(scheduler, QUERY_S + (random.uniform(0.005, 0.04) if random.random() < 0.25 else 0.0))
+        weights_s.append(scheduler.weights.get("probe", QUERY_S))
+    assert sum(weights_s) / 1000 < 0.001 and served >= 995 and not scheduler.held_back()
+
+
+def test_a_stall_in_a_kinds_first_query_makes_no_debt():
+    scheduler = Scheduler(3.0, 5.0)
+    assert ask(scheduler, STALL_S)
+    assert not scheduler.held_back() and ask(scheduler, QUERY_S)

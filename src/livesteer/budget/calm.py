@@ -27,6 +27,8 @@ class Calm:
         signals = self._signals
         if signals != before or signals.wanted or signals.short or signals.hogged or signals.pressed:
             return 0
+        if signals.watched and rhythm.regular:  # Each period chooses the fields of its frames, which may cost much.
+            return 0
         allowance, usual_s = controller.allowance, rhythm.step_s * reading.steps
         is_steady = reading.in_step and usual_s / _STEADY < reading.elapsed_s < usual_s * _STEADY
         is_owing = controller.queries.account.owed_s or controller.orders.is_weighing

@@ -12,6 +12,7 @@ from livesteer.budget.batches import Batches
 from livesteer.budget.controller import Controller
 from livesteer.budget.lane_choice import UNWATCHED_SHARE, LaneChoice
 from livesteer.budget.reading import Reading
+from livesteer.budget.weights import LEAP
 
 PERIOD_S = 0.5  # the ranks compare their readings this often, or half as often where ballots are few
 FRESH_S = 0.05  # frames are this far apart where steps are too short to have one each
@@ -138,7 +139,8 @@ class Rhythm:
 
     def _plan_copies(self, reading: Reading, budget: float, rate: float) -> None:
         """A copy that is asked for is made as soon as the earlier ones have been paid for."""
-        spent_s = reading.spent.copies if self._copy_was_wanted else 0.0
+        # A stall inside one copy must not hold the next one back.
+        spent_s = min(reading.spent.copies, LEAP * reading.copy_s) if self._copy_was_wanted else 0.0
         self._copy_credit_s = min(self._copy_credit_s + rate * reading.elapsed_s - spent_s, budget)
         self._uncopied_s += reading.elapsed_s
         wanted = reading.signals.wanted and self._copy_credit_s >= 0

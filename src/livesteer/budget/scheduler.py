@@ -11,7 +11,8 @@ go on the asker's own account, in one of three ledgers, and time pays the accoun
 The last two each get a sixth of the income even while prompt work could use it all.
 
 A cost is the greatest of any rank's, and among thousands of ranks one always stalls. So where a plan foresees the
-cost, an expensive reading of a cheap kind is charged only as far as it has raised that kind's weight.
+cost, a reading is clipped to a few times its kind's weight, or at first its guess, unless such readings keep coming.
+Even then, a cheap kind's reading is charged only as far as it has raised that weight.
 
 A crowd of connections keeps its user's account full, which would shut out that user's other clients. So while a user is
 being refused, a newcomer or a modest connection may borrow a little from that user's coming income.
@@ -27,7 +28,7 @@ from msgspec import Struct
 
 from livesteer.budget.allowance import CALM_STEPS, Allowance
 from livesteer.budget.ledger import Ledger
-from livesteer.budget.weights import Weights
+from livesteer.budget.weights import LEAP, Weights
 
 # A request is expensive if it takes longer than this, or more than a second's income.
 EXPENSIVE_S = 0.02
@@ -206,13 +207,17 @@ class Scheduler:
             del self._on_trial[job.kind]
         if cost_s is None or (cost_s <= job.cost_s and not whole):
             return
+        if job.is_foreseen:
+            if not job.timed and job.tier is not EXPENSIVE and _is_expensive(job, cost_s):
+                cost_s = min(cost_s, LEAP * job.guess_s)
+            cost_s = self.weights.clip(job.kind, job.guess_s, cost_s)
         if learn:
             is_in_doubt = job.may_leap and (self._is_first_leap(job, cost_s) or self._repeats_leap(job))
-            self.weights.learn(job.kind, job.guess_s, cost_s, at_once=job.opaque)
+            self.weights.learn(job.kind, job.guess_s, cost_s, at_once=job.opaque or job.is_foreseen)
             if is_in_doubt:
                 self.weights.note_leap(job.kind, job.guess_s)
-        if job.is_foreseen and job.timed and job.tier is not EXPENSIVE and _is_expensive(job, cost_s):
-            cost_s = min(cost_s, self.weights.get(job.kind, job.guess_s) or job.cost_s)  # The rest was a rank's stall.
+        if job.is_foreseen and job.tier is not EXPENSIVE and _is_expensive(job, cost_s):
+            cost_s = min(cost_s, self.weights.get(job.kind, job.guess_s) or job.cost_s)
         if cost_s > job.cost_s and (_is_expensive(job, cost_s) or (self._is_overdrawn(job) and not job.is_foreseen)):
             job.tier = EXPENSIVE  # A surprise must not use up the room of other users.
         self._charge(job, cost_s - job.cost_s)

@@ -21,13 +21,14 @@ reduction there is no such wait. The most that was taken from any rank then coun
 last by several times as much.
 
 Where machines are noisy, the last node is often one that has stalled, in a call as likely as anywhere. So on a node
-that usually waits long, a call that is longer than usual counts only as far as it has made its own rank the last.
+that usually waits long, the calls or the agent's work count beyond their usual time only as far as they have made their
+own rank the last.
 
 With no reduction, a rank that waits for the others loses its lead, which would have covered its slow steps later on.
 The run has lost as much as the rank that has been held for least, in all. So what a rank has been held beyond that is
 carried into the next periods, and counts once the others have been held as long.
 
-Once a period they also vote what the time went on, which only divides that total.
+Once a period they also vote what the time went on, which only divides that total (causes.py).
 """
 
 from __future__ import annotations
@@ -35,7 +36,8 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from itertools import accumulate
+from itertools import accumulate, islice
+from operator import neg
 from types import SimpleNamespace
 from typing import Any
 
@@ -44,6 +46,7 @@ from msgspec.structs import astuple
 
 from livesteer._native import Sums, without_traps
 from livesteer.budget import clock, cores
+from livesteer.budget.causes import Causes
 from livesteer.budget.controller import RECENT_S
 from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
 from livesteer.budget.reading import Reading, Signals, Spent
@@ -67,6 +70,32 @@ _DRIFT_OVER_S, _DRIFT_OVER_PERIODS = 20.0, 8  # Ballots lose time in bursts, so 
 _SHARED_MEETINGS = 2  # A batch needs so many whatever its length. Any more are its handlers' own, and are billed.
 
 
+class _Least(Struct, gc=False):
+    """A period's votes of which the least counts."""
+
+    # How long the rank has been held, as each cause is added, with what it may use of its lead.
+    by_drift_s: float
+    with_timing_s: float
+    with_monitors_s: float
+    lost_s: float
+    usable_s: float
+    # These are as in `Reading`, and in the sensor.
+    drift: float
+    ballot_s: float
+    commanded_s: float
+
+
+class _Most(Struct, gc=False):
+    """Those of which the greatest counts."""
+
+    frame_s: float
+    copy_s: float
+    fetch_s: float
+    drift_s: float
+    commanded_s: float
+    slack_s: float
+
+
 class _Meetings(Struct, gc=False):
     """A period's collectives, apart from ballots."""
 
@@ -76,20 +105,23 @@ class _Meetings(Struct, gc=False):
     before_s: float = 0.0  # and came so long after those in all.
 
 
+_LEAST, _MOST, _MEETINGS = [len(it.__struct_fields__) for it in (_Least, _Most, _Meetings)]
+
+
 class Sensor(Sums):
     """A call with work is timed from `begin` to `end`. A quick one is given to `add_quick`.
 
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 23 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = _LEAST + _MOST + _MEETINGS + len(Signals._fields) + Causes.WIDTH  # of a period's votes
 
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
         *("_drift_lost", "_effects_s", "_fetched_s", "_paces_s", "_longest_s", "_was_commanded"),
         *("_met", "_met_after", "_slowness"),
         *("_cast_steps", "copy_s", "fetch_s", "frame_s", "_step_s", "_step_slack_s"),
-        *("_glanced", "receipted_s"),
+        *("_causes", "_copied_s", "_glanced", "receipted_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
@@ -129,6 +161,7 @@ class Sensor(Sums):
         self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
         self.slowness = 1.0
         self._slowness = Slowness()
+        self._causes = Causes()
         self._met = _Meetings()  # in this period
         self._met_after = -math.inf  # the `left_at` of the last ballot that one has followed
         self._spent_s: Any = memoryview(bytearray(8 * len(_OWN_KINDS))).cast("d")
@@ -142,7 +175,7 @@ class Sensor(Sums):
         self._was_commanded = False  # in the last
         self._drift_lost = 0.0  # the share of its time that the run has lately lost in waits for ballots
         self.frame_s = 0.0
-        self.copy_s = 0.0
+        self.copy_s, self._copied_s = 0.0, math.inf
         self.fetch_s = self._fetched_s = 0.0
         self.asked_s = 0.0  # of its answers' time in this period grows with the number of questions
         self.receipted_s = 0.0  # The same for its commands' time, and their number.
@@ -229,6 +262,11 @@ class Sensor(Sums):
         if min(before_s, fetch_s) > EXPENSIVE_FETCH_S:
             self.fetch_s = max(self.fetch_s, min(before_s, fetch_s))
 
+    def note_copy(self, spent_s: float, least_s: float) -> None:
+        """What a lasting frame has taken. The lesser of the last two counts, since either may have met a stall."""
+        before_s, self._copied_s = self._copied_s, spent_s
+        self.copy_s = max(min(before_s, spent_s), least_s)
+
     def watch_over(self, calm_share: float) -> None:
         """Unless this share of the time is 0, the period that begins ends early if steering runs ahead of it."""
         self._calm_share = calm_share
@@ -264,34 +302,31 @@ class Sensor(Sums):
         self._spent_s[UPKEEP] += self._upkeep_s
         ballot_s = self._spent_s[UPKEEP] / (self._ballots + 1)
         self._slowness.cast(self.table, self._core, sharers)
-        parts = (self.asked_s, ANSWERS), (self.receipted_s, COMMANDS), (self.voting_s, UPKEEP)
-        marginal, receipted, voting = [min(it / (self._spent_s[kind] or math.inf), 1.0) for it, kind in parts]
-        self.asked_s = self.receipted_s = self.voting_s = 0.0
-        spent_s, commanded_s = self._take_kinds(sharers), self._commanded_s
+        parts, commanded_s = (
+            self._causes.cast(self._take_parts(sharers), self._period_s, self.slowness),
+            self._commanded_s,
+        )
         self._excuse_a_stop()
         sharers *= self.slowness
         self._shares_python = clock.shares_python()
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
-        least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s, commanded_s]
-        most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, self._commanded_s]
-        most += [
-            self._slack_s,
-            marginal * spent_s[ANSWERS],
-            (1 - marginal) * spent_s[ANSWERS],
-            receipted * spent_s[COMMANDS],
-            (1 - receipted) * spent_s[COMMANDS],
-            voting * spent_s[UPKEEP],
-            *astuple(self._met),
-            *spent_s,
-            *signals,
-        ]
-        self._met = _Meetings()
+        drift = self._recent[1] / (self._recent[0] or math.inf)
+        least = _Least(*self._cast_held(), drift=drift, ballot_s=sharers * ballot_s, commanded_s=commanded_s)
+        most = _Most(
+            frame_s=sharers * self.frame_s,
+            copy_s=sharers * self.copy_s,
+            fetch_s=self.fetch_s,
+            drift_s=self._drift_s,
+            commanded_s=self._commanded_s,
+            slack_s=self._slack_s,
+        )
+        met, self._met = self._met, _Meetings()
         if self.steps:
             self._step_s = (self._period_s - self._drift_s) / self.steps
             self._step_slack_s = self._slack_s / min(self._ballots + 1, self.steps)
         self._period_s = self._slack_s = self._commanded_s = self._ordered_s = self._timed_s = self._drift_s = 0.0
-        return least + [-float(it) for it in most]
+        return [*astuple(least), *map(neg, [*astuple(most), *astuple(met), *signals, *parts])]
 
     def count_period(self, votes: Sequence[float], in_step: bool, skipping: bool = False) -> Reading:
         """`in_step` says that the ballots were in the solver's own reductions.
@@ -299,50 +334,45 @@ class Sensor(Sums):
         They then show its ranks' slack, unless they were `skipping` steps.
         """
         self.slowness = without_traps(self._slowness.count, (self.table, self._core))  # It compares NaNs.
-        by_drift_s, with_timing_s, with_monitors_s, lost_s, usable_s, drift, ballot_s, commanded_s = votes[:8]
-        self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
-        self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
-        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[8:]]
-        marginal_s, fixed_s, receipted_s, intake_s, voting_s, *most = most
-        met, most = _Meetings(*most[:4]), most[4:]
-        kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
+        least, greatest = _Least(*votes[:_LEAST]), map(neg, votes[_LEAST:])
+        most, met = _Most(*islice(greatest, _MOST)), _Meetings(*islice(greatest, _MEETINGS))
+        signals = Signals._make(map(bool, islice(greatest, len(Signals._fields))))
+        elapsed_s = self.elapsed_s
+        self._paces_s = [*self._paces_s[1:], math.inf if in_step else elapsed_s / (self.steps or 1)]
+        self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - least.lost_s)
         added_s = self._delay_s if in_step and not skipping else self.most_s
-        spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
-        # Where ranks must meet, the run loses at least the time of the one that is held for least.
-        work_s = spent_s[COMMANDS]
-        intake_s = work_s * intake_s / (intake_s + receipted_s or math.inf)
-        voting_s = spent_s[UPKEEP] * voting_s / (kinds_s[UPKEEP] or math.inf)
-        met_s = max(lost_s - with_monitors_s - work_s, 0.0)
-        if in_step:
-            waits_s = max(met_s, commanded_s_max - max(met.before_s, work_s)) if met.count else met_s
-            if met.waited_s > met.count * (
-                work_s + 2 * usable_s
-            ):  # No handler or link explains it: a rank was stopped.
-                waits_s = max(waits_s - met.waited_s, 0.0)
-            met_s = min(waits_s, met.waited_s) * min(_SHARED_MEETINGS * met.batches / (met.count or math.inf), 1.0)
-            spent_s[COMMANDS] += waits_s - met_s
-        else:
-            met_s = min(met_s, usable_s)
-            if commanded_s > work_s + 2 * usable_s:  # A rank was stopped, or handlers were slow on one after another.
-                spent_s[COMMANDS] = max(work_s, min(commanded_s, met.count * work_s))
-                met_s = max(met_s + work_s - spent_s[COMMANDS], 0.0)
+        parts = self._causes.count(list(greatest), added_s, elapsed_s)
+        spent_s = parts.divide(added_s)
+        voting_s = spent_s[UPKEEP] * parts.voting / (parts.upkeep or math.inf)
+        intake_s = spent_s[COMMANDS] * parts.intake / (parts.intake + parts.receipted or math.inf)
+        spent_s[COMMANDS], met_s = _with_meetings(spent_s[COMMANDS], least, most, met, in_step)
         # Ranks that meet at every step anyway lose only what the last at a meeting goes on to wait in the reduction.
-        lost_s_max = _LAST_IN_TURNS * slack_s * max(self.steps / (self._ballots or 1), 1.0) if in_step else math.inf
-        spent_s[ORDERS] += min(with_monitors_s - with_timing_s, lost_s_max)
-        spent_s[UPKEEP] += min(with_timing_s - by_drift_s, lost_s_max)
-        over_s = max(_DRIFT_OVER_S, _DRIFT_OVER_PERIODS * self.elapsed_s)
-        self._drift_lost += (by_drift_s * (not in_step) - self._drift_lost * self.elapsed_s) / over_s
-        spent_s[UPKEEP] += by_drift_s if in_step else self._drift_lost * self.elapsed_s
-        spent = Spent._make(spent_s)._replace(meetings=met_s)
-        times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
-        reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
-        reading = reading._replace(
-            voting_s=voting_s, intake_s=intake_s, ahead_s=self._ahead_s if self._calm_share else 0.0
+        turns = _LAST_IN_TURNS * max(self.steps / (self._ballots or 1), 1.0)
+        lost_s_max = turns * most.slack_s if in_step else math.inf
+        spent_s[ORDERS] += min(least.with_monitors_s - least.with_timing_s, lost_s_max)
+        spent_s[UPKEEP] += min(least.with_timing_s - least.by_drift_s, lost_s_max)
+        over_s = max(_DRIFT_OVER_S, _DRIFT_OVER_PERIODS * elapsed_s)
+        self._drift_lost += ((0.0 if in_step else least.by_drift_s) - self._drift_lost * elapsed_s) / over_s
+        spent_s[UPKEEP] += least.by_drift_s if in_step else self._drift_lost * elapsed_s
+        reading = Reading(
+            elapsed_s,
+            self.steps,
+            self._ballots,
+            Spent._make([*spent_s, met_s, 0.0]),
+            signals,
+            ballot_s=least.ballot_s,
+            frame_s=most.frame_s,
+            copy_s=most.copy_s,
+            fetch_s=most.fetch_s,
+            drift=least.drift,
+            drift_s_max=most.drift_s,
+            marginal=parts.marginal,
+            in_step=in_step,
+            drift_lost=0.0 if in_step else self._drift_lost,
+            voting_s=voting_s,
+            intake_s=intake_s,
+            ahead_s=self._ahead_s if self._calm_share else 0.0,
         )
-        if kinds_s[ANSWERS] and not kinds_s[FRAMES]:  # Agents' work on the ranks' answers is taken to divide alike.
-            reading = reading._replace(marginal=marginal_s / (marginal_s + fixed_s))
-        if not in_step:
-            reading = reading._replace(in_step=False, drift_lost=self._drift_lost)
         self._cast_steps -= self.steps
         self.steps = self._ballots = 0
         self._glanced = 0, 0.0
@@ -364,15 +394,17 @@ class Sensor(Sums):
             self._commanded_s = self._effects_s
         self._effects_s = 0.0
 
-    def _cast_held(self) -> list[float]:
+    def _cast_held(self) -> tuple[float, float, float, float, float]:
         """How long this rank has been held, as each cause is added, and the most that a period can use of a lead."""
-        waits_s = list(accumulate([self._drift_s, self._timed_s, self._ordered_s, self._commanded_s]))
+        drift_s, timing_s, monitors_s, all_s = accumulate(
+            [self._drift_s, self._timed_s, self._ordered_s, self._commanded_s]
+        )
         usable_s = max(_USED_S_MAX, max(_USED_STEPS_MAX, _USED_PART_MAX * self.steps) * self._step_s)
         lead_s = min(self._held_s, usable_s)
-        self._held_s += waits_s[-1]
-        self._longest_s = max(self._longest_s, waits_s[-1])
+        self._held_s += all_s
+        self._longest_s = max(self._longest_s, all_s)
         self._was_commanded = self._commanded_s > 0
-        return [lead_s + it for it in waits_s] + [usable_s]
+        return lead_s + drift_s, lead_s + timing_s, lead_s + monitors_s, lead_s + all_s, usable_s
 
     def _lead_kept_s(self, lead_s: float) -> float:
         """Between meetings, halo exchanges may have taken a lead anyway. No clock shows that, so only some is kept."""
@@ -388,9 +420,18 @@ class Sensor(Sums):
         row = cores.row_of(self._core)
         return self.table[row + RANKS], self.table[row + AGENT], self.table[ELSEWHERE]
 
-    def _take_kinds(self, sharers: float) -> list[float]:
-        """What has been taken from this rank in the period. Other ranks' calls are taken to be like its own."""
+    def _take_parts(self, sharers: float) -> list[float]:
+        """This rank's `Parts` in the period. Other ranks' calls are taken to be like its own."""
         own_s, felt = self._spent_s.tolist(), self._felt
+        asked_s, receipted_s = min(self.asked_s, own_s[ANSWERS]), min(self.receipted_s, own_s[COMMANDS])
+        within_s = (
+            asked_s,
+            own_s[ANSWERS] - asked_s,
+            receipted_s,
+            own_s[COMMANDS] - receipted_s,
+            min(self.voting_s, own_s[UPKEEP]),
+        )
+        self.asked_s = self.receipted_s = self.voting_s = 0.0
         # A rank with little to do would otherwise pass off the others' frames or answers as its own upkeep.
         crowding = min(1 + felt * self._mates_s / (sum(own_s) or math.inf), sharers)
         agent_s = felt * self._agent_s + self._elsewhere_s
@@ -406,4 +447,23 @@ class Sensor(Sums):
         for kind in _OWN_KINDS:
             self._spent_s[kind] = 0.0
         self._upkeep_s = self._mates_s = self._agent_s = self._elsewhere_s = 0.0
-        return [crowding * it for it in own_s] + [scale * it for it in parts_s] + [0.0, 0.0]
+        return [crowding * it for it in own_s] + [scale * it for it in parts_s] + [crowding * it for it in within_s]
+
+
+def _with_meetings(work_s: float, least: _Least, most: _Most, met: _Meetings, in_step: bool) -> tuple[float, float]:
+    """The time of commands whose own work has added `work_s`, and that of the meetings which their batches share."""
+    # Where ranks must meet, the run loses at least the time of the one that is held for least.
+    met_s = max(least.lost_s - least.with_monitors_s - work_s, 0.0)
+    if not in_step:
+        met_s = min(met_s, least.usable_s)
+        if least.commanded_s <= work_s + 2 * least.usable_s:
+            return work_s, met_s
+        # A rank was stopped, or handlers were slow on one after another.
+        commands_s = max(work_s, min(least.commanded_s, met.count * work_s))
+        return commands_s, max(met_s + work_s - commands_s, 0.0)
+    # One rank's long commands have held the others only as far as some rank has waited.
+    waits_s = max(met_s, min(most.commanded_s - max(met.before_s, work_s), met.waited_s))
+    if met.waited_s > met.count * (work_s + 2 * least.usable_s):  # No handler or link explains it: a rank was stopped.
+        waits_s = max(waits_s - met.waited_s, 0.0)
+    met_s = min(waits_s, met.waited_s) * min(_SHARED_MEETINGS * met.batches / (met.count or math.inf), 1.0)
+    return work_s + (waits_s - met_s), met_s

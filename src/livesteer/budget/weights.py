@@ -9,7 +9,8 @@ from msgspec import Struct
 
 _KINDS_MAX = 8192
 _GAIN = 0.25  # of each reading
-_LEAP, _PEAK_KEPT = 3.0, 0.9
+LEAP, _PEAK_KEPT = 3.0, 0.9
+_IN_A_ROW = 3  # Where a quarter of the readings have some rank's stall, two in a row are common.
 
 
 class _Weight(Struct, gc=False):
@@ -20,6 +21,7 @@ class _Weight(Struct, gc=False):
     first: bool  # there has been only one reading
     retried: bool = False  # and another request has been let in since
     leapt: bool = False  # the last reading was far above those before it, and may have been an exception
+    latest: tuple[float, ...] = ()  # the last readings that were given to `clip`
 
 
 class Weights:
@@ -57,6 +59,17 @@ class Weights:
         if (known := self._weights.get(key)) and ratio < known.usual:
             self._weights[key] = _Weight(ratio, ratio, known.first, known.retried)
 
+    def clip(self, kind: Hashable, guess: float, cost: float) -> float:
+        """What is believed of a reading, for a kind whose cost follows its guess. The rest was some rank's stall.
+
+        A stall only ever adds, so the least of the last few readings has none.
+        """
+        if not (weight := self._weights.get((kind, _size(guess)))):
+            return cost
+        weight.latest = (*weight.latest[1 - _IN_A_ROW :], cost / guess)
+        least = min(weight.latest) if len(weight.latest) == _IN_A_ROW else min(*weight.latest, weight.usual)
+        return min(cost, LEAP * max(least, min(weight.usual, 1.0)) * guess)
+
     def learn(self, kind: Hashable, guess: float, cost: float, at_once: bool = False) -> None:
         """A cost is the largest of any rank's, and so is often some hiccup.
 
@@ -69,8 +82,9 @@ class Weights:
             self._weights[key] = _Weight(ratio, ratio, first=not known)
         else:
             usual, peak = known.usual, _PEAK_KEPT * known.peak
-            believed = ratio if at_once or ratio <= known.peak else min(ratio, max(_LEAP * usual, known.peak))
-            self._weights[key] = _Weight(usual + _GAIN * (believed - usual), ratio if ratio > peak else peak, False)
+            believed = ratio if at_once or ratio <= known.peak else min(ratio, max(LEAP * usual, known.peak))
+            usual += _GAIN * (believed - usual)
+            self._weights[key] = _Weight(usual, max(ratio, peak), first=False, latest=known.latest)
         if len(self._weights) > _KINDS_MAX:
             del self._weights[next(iter(self._weights))]
 
