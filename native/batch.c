@@ -1,5 +1,5 @@
 /* Runs the kernels for a batch of questions, so that a rank with cold caches passes through Python only once. */
-#include "kernels.h"
+#include "sums.h"
 
 #define SLOTS_MAX (1 << 16) /* along a side of a picture, since a Block has 16 bits for each */
 #define BREATH_S 1e-3
@@ -45,18 +45,12 @@ int question_open(Question *question, const char *data, size_t size) {
     return malformed();
 }
 
-static double clock_s(clockid_t clock) {
-    struct timespec now;
-    clock_gettime(clock, &now);
-    return now.tv_sec + 1e-9 * now.tv_nsec;
-}
-
 int breathe(Breath *breath) {
-    if (breath->pause == Py_None || clock_s(CLOCK_MONOTONIC) < breath->due_at) return 0;
+    if (breath->pause == Py_None || read_s(CLOCK_MONOTONIC) < breath->due_at) return 0;
     PyEval_RestoreThread(PyEval_SaveThread());
     PyObject *result = PyObject_CallNoArgs(breath->pause);
     Py_XDECREF(result);
-    breath->due_at = clock_s(CLOCK_MONOTONIC) + BREATH_S;
+    breath->due_at = read_s(CLOCK_MONOTONIC) + BREATH_S;
     return result ? 0 : -1;
 }
 
@@ -266,13 +260,13 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
     /* The CPU clock takes a system call, so one reading ends a kernel's time and begins the next one's. */
     bool waits = may_wait(batch, mesh, head->view), chained = !waits && batch->in_rank && batch->cpu_s;
     clockid_t clock = waits ? CLOCK_MONOTONIC : CLOCK_THREAD_CPUTIME_ID;
-    double began_s = chained ? batch->cpu_s : clock_s(clock);
+    double began_s = chained ? batch->cpu_s : read_s(clock);
     if (!output_extend(out, sizeof record)) return -1;
     if (!mesh || fill_record(batch, mesh, head->view, &body, &record)) {
         out->size = start + sizeof record;
         if (record_failure(batch, &record)) return -1;
     }
-    double ended_s = clock_s(clock);
+    double ended_s = read_s(clock);
     batch->cpu_s = waits ? 0 : ended_s;
     record.size = out->size - start, record.cost_s = ended_s - began_s;
     if (waits) batch->waited_s += record.cost_s;
@@ -280,7 +274,7 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
     return 0;
 }
 
-static double spent_s(const Batch *batch) { return clock_s(CLOCK_THREAD_CPUTIME_ID) + batch->waited_s; }
+static double spent_s(const Batch *batch) { return read_s(CLOCK_THREAD_CPUTIME_ID) + batch->waited_s; }
 
 /* Adds the questions' records to `batch->out`. */
 int batch_answer(Batch *batch, const char *data, size_t size) {
@@ -318,7 +312,7 @@ PyObject *py_answer(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*OOOOnnO", &questions, &batch.pieces_of, &batch.in_python, &batch.failed,
                           &batch.breath.pause, &batch.partial_bytes_max, &batch.bytes_max, &into))
         return NULL;
-    if (batch.breath.pause != Py_None) batch.breath.due_at = clock_s(CLOCK_MONOTONIC) + BREATH_S;
+    if (batch.breath.pause != Py_None) batch.breath.due_at = read_s(CLOCK_MONOTONIC) + BREATH_S;
     if (into == Py_None || !PyObject_GetBuffer(into, &room, PyBUF_WRITABLE)) {
         batch.out = (Output){room.buf, 0, room.len}, batch.in_rank = into != Py_None;
         bool fitted = !batch_answer(&batch, questions.buf, questions.len) && room.obj && !batch.out.owner;

@@ -14,9 +14,9 @@ enum { ELSEWHERE, LEFT_AT = 5, LONGEST_CALLS, LAST_BUSY };
 #define SLOW_S 1e-3
 #define QUICK_S_USUAL 5e-5
 #define NOTING_GAP_S 1e-4 /* The CPU clock takes a system call. */
-#define LEAP 3.0 /* as in budget/weights.py */
-#define HASTE 4.0     /* Steering's time shortens a period by so many times as much, so that overload is met sooner. */
-#define PERIOD_S 0.5  /* as in budget/rhythm.py */
+#define LEAP 3.0          /* as in budget/weights.py */
+#define HASTE 4.0         /* Steering's time shortens a period by so many times as much, so that overload is met soon. */
+#define PERIOD_S 0.5      /* as in budget/rhythm.py */
 enum { COMMANDS = 1, OWN_KINDS = 6 };
 
 /* Returns 1 if the clock is the real one, which the caller then reads for itself. */
@@ -164,27 +164,23 @@ static int spend(Sums *it, long kind, double cpu_s, double held_s, double *spent
     return 0;
 }
 
-/* A thread that is stopped looks like one that blocks. But a call can block only in a collective, or in the solver's own
+/* A thread that is stopped looks like one that blocks. But a call can block only in a collective, or in the solver's
  * code. So `began_s` is by a clock that stands still for any other time in which the thread doesn't run.
  * With a device or other Python threads, or if it has waited for a page of a file, all of that time counts. */
 int sums_begin(Sums *it) {
     Clocks read = {0};
     int status = read_replaced(it, NAME("held_s"), &read.held_s);
-    if (status > 0)
-        read = read_clocks();
-    else if (status || read_clock(it, NAME("cpu_s"), CLOCK_THREAD_CPUTIME_ID, &read.cpu_s))
-        return -1;
-    double held_s = read.held_s, cpu_s = read.cpu_s;
+    if (status < 0 || (!status && read_clock(it, NAME("cpu_s"), CLOCK_THREAD_CPUTIME_ID, &read.cpu_s))) return -1;
+    if (status) read = read_clocks();
     PyObject *given = it->solver ? attribute(it->solver, NAME("solver_s")) : (malformed(), NULL);
     double solver_s = given ? PyFloat_AsDouble(given) : -1;
     Py_XDECREF(given);
     if (solver_s == -1 && PyErr_Occurred()) return -1;
-    double explained_s = (cpu_s - it->read_cpu_s) + (solver_s - it->read_solver_s) + it->asleep_s;
-    bool may_block = solver_s == INFINITY || it->shares_python || read.faults != it->read_faults;
-    if (!may_block) it->lost_s += excess(held_s - it->read_held_s, explained_s);
-    it->read_faults = read.faults;
-    it->read_held_s = held_s, it->read_cpu_s = cpu_s, it->read_solver_s = solver_s;
-    it->began_s = held_s - it->lost_s, it->began_cpu_s = cpu_s;
+    double explained_s = (read.cpu_s - it->read.cpu_s) + (solver_s - it->read_solver_s) + it->asleep_s;
+    bool may_block = solver_s == INFINITY || it->shares_python || read.faults != it->read.faults;
+    if (!may_block) it->lost_s += excess(read.held_s - it->read.held_s, explained_s);
+    it->read = read, it->read_solver_s = solver_s;
+    it->began_s = read.held_s - it->lost_s, it->began_cpu_s = read.cpu_s;
     it->waited_s = it->spun_s = it->asleep_s = 0;
     return 0;
 }
@@ -206,8 +202,7 @@ static PyObject *begin(Sums *it, PyObject *unused) { return sums_begin(it) ? NUL
 static PyObject *end(Sums *it, PyObject *given) {
     double spent_s;
     long kind = PyLong_AsLong(given);
-    if (kind < 0) return malformed(), NULL;
-    return sums_end(it, kind, &spent_s) ? NULL : PyFloat_FromDouble(spent_s);
+    return PyErr_Occurred() || sums_end(it, kind, &spent_s) ? NULL : PyFloat_FromDouble(spent_s);
 }
 
 static PyObject *add(Sums *it, PyObject *args) {

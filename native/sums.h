@@ -23,8 +23,8 @@ typedef struct {
     PyObject *table, *spent; /* memoryviews of doubles: budget/cores.py's, and this period's time by kind */
     double first, felt, slowness;
     double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
-    double read_held_s, read_cpu_s, read_solver_s, asleep_s, lost_s; /* for `sums_begin` */
-    long read_faults;
+    Clocks read; /* It and the next three are for `sums_begin`. */
+    double read_solver_s, asleep_s, lost_s;
     char shares_python;
     double absent_s, absent_at; /* how long the thread had been without its core in all, and when that was */
     double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
