@@ -79,6 +79,21 @@ def test_many_newcomers_who_ask_once_beside_their_users_runaway_are_not_taken_fo
     assert not refused + of(model.refusals, light)
 
 
+@pytest.mark.parametrize("lane", PAID)
+@pytest.mark.parametrize("apart_s", [0.008, 0.02])
+def test_nor_are_they_once_its_queries_have_proved_expensive_and_left_their_line(lane, apart_s):
+    model, light, runaway, refused = Model(lane), callers(39), callers(1), []
+    model.rate, model.surprises[runaway[0]], load = SHARE / 15, 4, (runaway, 1000, 1e-3)
+    model.run(1)
+    model.run(0.2, load)
+    for caller in light:
+        model.ask(caller, CHEAP_S / 2)
+        model.run(apart_s, load)
+        refused += of(model.refusals, light)
+    model.run(4, load)
+    assert not refused + of(model.refusals, light)
+
+
 def test_a_user_gets_no_more_by_opening_more_connections():
     model, many, one = Model(), callers(100, "ann"), callers(1, "bo")
     loads = (many, 3 / COST_S, COST_S), (one, 3 / COST_S, COST_S)

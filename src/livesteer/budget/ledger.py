@@ -35,6 +35,10 @@ class Ledger:
     def held(self, user: Hashable, connection: Hashable) -> float:
         return self._connections[user].get(connection, 0.0) if user in self.users else 0.0
 
+    def main_holder(self, user: Hashable) -> Hashable:
+        """The connection that holds over half of what its user does, or else None."""
+        return next((it for it, held in self._connections.get(user, {}).items() if 2 * held > self.users[user]), None)
+
     def add(self, user: Hashable, connection: Hashable, amount: float) -> None:
         """A negative amount gives back at most what the connection holds."""
         connections = self._connections.setdefault(user, {})

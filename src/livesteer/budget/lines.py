@@ -95,10 +95,17 @@ class _User(Generic[_Item]):
 
 
 class Lines(Generic[_Item]):
-    """`work_of` gives an item's weight, which is about 1 for the lightest."""
+    """`work_of` gives an item's weight, which is about 1 for the lightest.
 
-    def __init__(self, work_of: Callable[[_Item], float] = lambda _: 1.0) -> None:
-        self._work_of = work_of
+    `runaway_beside` gives the one connection that has taken most of the room for which an item waits, or else None.
+    """
+
+    def __init__(
+        self,
+        work_of: Callable[[_Item], float] = lambda _: 1.0,
+        runaway_beside: Callable[[_Item], Hashable] = lambda _: None,
+    ) -> None:
+        self._work_of, self._runaway_beside = work_of, runaway_beside
         self.size = 0
         self.count = 0  # of lines
         self._users: dict[Hashable, _User[_Item]] = {}
@@ -232,9 +239,12 @@ class Lines(Generic[_Item]):
         works = {it: had(it, now) + len(line) * work_of(line[0][1]) for it, line in own.lines.items()}
         most = _MODEST * median_high(ordered := sorted(works.values()))
         modest = {it for it, work in works.items() if work < most}
-        if len(works) <= _GROUP_MAX and 2 * ordered[-1] > sum(ordered):  # They may outnumber a runaway.
-            firsts = [it for it, line in own.lines.items() if len(line) == 1 and it not in self._turns]
-            modest |= {it for it in firsts if works[it] < _MODEST * ordered[-1]}
+        if len(works) <= _GROUP_MAX:  # They may outnumber a runaway, which may be pausing or in another line.
+            firsts = {it: line[0][1] for it, line in own.lines.items() if len(line) == 1 and it not in self._turns}
+            if firsts and self._runaway_beside(next(iter(firsts.values()))) not in (None, *works):
+                modest |= firsts.keys()
+            elif 2 * ordered[-1] > sum(ordered):
+                modest |= {it for it in firsts if works[it] < _MODEST * ordered[-1]}
         if len(own.new) >= _MOSTLY_NEW * len(works):
             most = _MODEST * self._new_turns.read(user, now)
             modest |= {it for it in works.keys() - own.new if works[it] < most and len(own.lines[it]) < _CROWD}

@@ -156,6 +156,11 @@ class Scheduler:
             return ledger.room(job.user) > 0
         return ledger.room(job.user, job.connection) > 0 or self._may_borrow(job)
 
+    def runaway_of(self, user: Hashable) -> Hashable:
+        """The one connection that has filled most of this user's account for prompt work, or else None."""
+        prompt = self._ledgers[PROMPT]
+        return prompt.main_holder(user) if prompt.room(user) <= 0 else None
+
     def has_borrowed_all(self, user: Hashable) -> bool:
         return self._borrowed_s.get(user, 0.0) * len(self._borrowed_s) >= _BORROWED_S_MAX
 

@@ -50,7 +50,7 @@ class Admission:
 
     def __init__(self, run_state: RunState) -> None:
         self.scheduler = Scheduler(DEPTH_S, EXPENSIVE_DEPTH_S)
-        self.lines: Lines[Flight] = Lines(_work_of)
+        self.lines: Lines[Flight] = Lines(_work_of, lambda it: self.scheduler.runaway_of(it.caller.user))
         self.planner = Planner()
         self._run_state = run_state
         self._gateways = run_state.live_gateways  # They share the rate for expensive work.
