@@ -138,6 +138,7 @@ class Driver:
         plain = added_time(*timed)
         phase.row |= added_time(*timed, imbalance_s) | {"plain": plain["added"], "plain_within": plain["within"]}
         phase.row |= collectives.per_step(self.follower.collectives, range(*steps.between(*phase.span)))
+        phase.row["native_steps"] = round(100 * self.follower.native_share, 1)
         if planted_s:
             phase.row["planted"] = round(1e5 * planted_s * self.ranks_per_core / phase.row["bare_ms"], 2)
         return phase

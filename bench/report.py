@@ -30,6 +30,7 @@ HEADING = _ROW.format(
 )
 _EXTRAS = {
     "planted": "planted {}%",
+    "native_steps": "{}% of steered steps took the native step",
     "gather_gb_s": "gathered {} GB/s",
     "expensive_views": "{} expensive views were answered",
     "runaway_per_s": "the runaway got {}/s",

@@ -74,6 +74,11 @@ class Noise(Protocol):
     def end(self, comm: Any) -> list[float]: ...
 
 
+def _native_steps(steering: Any) -> int:
+    """How many have ended within the native step. Peers and releases up to 0.3.0 have none."""
+    return int(getattr(getattr(steering, "_boundary", None), "plain_steps", 0))
+
+
 class TurnTaker:
     """A rank's side. The solver calls the library at a boundary only if `steers` is true, and then calls `passed`."""
 
@@ -90,6 +95,7 @@ class TurnTaker:
         self._in_steered_turn = True
         self._bare_s = self._switched_at = 0.0
         self._collectives: list[tuple[int, Sequence[str]]] = []  # the causes of each steered step's, in this plan
+        self._native_before = 0  # so many steps had ended in the native step before this plan
 
     def fetch_s(self, step: int) -> float:
         return self._plan.fetch_s * (step <= self._last_step)
@@ -107,6 +113,7 @@ class TurnTaker:
             self._plan = Plan(*(params[name] for name in Plan._fields))
             self._order = self._plan.order()
             self._first_step, self._last_step = step + 1, step + self._plan.steps
+            self._native_before, self._collectives = _native_steps(steering), []
             if self._sweeps:
                 self._sweeps.begin()
             if self._marks:
@@ -122,8 +129,9 @@ class TurnTaker:
             if self._marks:
                 self._marks.end(self._comm.rank)
             imbalance_s = self._sweeps.end(self._comm) if self._sweeps else []
-            self._send({"first": self._first_step, "imbalance_s": imbalance_s, "collectives": self._collectives})
-            self._collectives = []
+            native = (_native_steps(steering) - self._native_before) / (len(self._collectives) or 1)
+            figures = {"imbalance_s": imbalance_s, "collectives": self._collectives, "native": native}
+            self._send({"first": self._first_step} | figures)
         if hasattr(steering, "stop_clock"):  # peers and releases up to 8e48277 have no such clock
             if not self.steers:
                 steering.stop_clock()
@@ -186,6 +194,7 @@ class Follower:
         self.switches = [Switch(0, True, 0.0)]
         self.ended: queue.Queue[dict[int, float]] = queue.Queue()  # at the end of a plan, each step's imbalance
         self.collectives: list[tuple[int, list[str]]] = []  # by then, the causes of each steered step's
+        self.native_share = 0.0  # and the share of those that rank 0 ended within the native step
         self._heard_at = [0.0]
 
     def cut(self, at: float) -> float:
@@ -201,7 +210,7 @@ class Follower:
         with suppress(OSError), listener.accept()[0] as link, link.makefile("rb") as stream:
             for message in map(json.loads, stream):
                 if isinstance(message, dict):
-                    self.collectives = message["collectives"]
+                    self.collectives, self.native_share = message["collectives"], message["native"]
                     self.ended.put(dict(enumerate(message["imbalance_s"], message["first"])))
                 else:
                     self.hear(Switch(*message), time.time())

@@ -46,7 +46,7 @@ def test_a_run_that_never_switched_gives_no_figure():
 
 @pytest.mark.parametrize("control", [False, True])
 def test_the_load_hears_of_each_turn_and_the_budget_stops_in_bare_ones(control):
-    plan, steering, steers = Plan(7, 60, 4, control), Mock(), []
+    plan, steering, steers = Plan(7, 60, 4, control), Mock(**{"_boundary.plain_steps": 0}), []
     with following() as follower:
         taker = TurnTaker(follower.address, Mock(rank=0))
         for step in range(100, 170):
@@ -60,6 +60,19 @@ def test_the_load_hears_of_each_turn_and_the_budget_stops_in_bare_ones(control):
     assert steers == ([False] * 60 + [True] * 10 if control else order)
     assert steering.stop_clock.call_count == steers.count(False)
     assert steering.start_clock.call_count == (1 if control else len(turns) // 2)
+
+
+def test_the_load_hears_what_share_of_a_plans_steered_steps_were_native():
+    plan, steering, native = Plan(7, 60, 4), Mock(**{"_boundary.plain_steps": 1000}), []
+    with following() as follower:
+        taker = TurnTaker(follower.address, Mock(rank=0))
+        for step in range(100, 161):
+            if taker.steers:
+                native.append(step % 3 > 0)
+                steering._boundary.plain_steps += native[-1]
+            taker.passed(step, plan._asdict(), steering)
+        follower.ended.get(timeout=60)
+    assert follower.native_share == pytest.approx(np.mean(native[1:])) and 0.5 < follower.native_share < 0.9
 
 
 async def test_nothing_is_due_in_a_bare_turn():
