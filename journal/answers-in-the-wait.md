@@ -94,6 +94,29 @@ The simulator also found that batches' numbers can leap, so that a list of all t
 - **That what follows the release could all be moved.** The votes on commands must be counted before the solver goes on. Drafts can't be sent until the ballot has chosen them, so the agent's work stays after the release too.
   Steering's 2 to 3 ms before the reduction are not touched at all.
 
+## A second look, under MPI
+
+A later prototype of the native step drafted its answers in the wait too. On four ranks with reductions of 20 ms, drafts alone moved 23% of a rank's CPU time into the wait, and took the native step's saving from 38% to 66%.
+That reopened the question. Drafts were to ship only if they worked through the public communicator, did no harm under MPI, and were charged truly.
+
+The design would be small in the interface. The communicator already has `start_minimum`. A rank would start its ballot, answer the staged batches into its outbox without labelling them, and wait.
+It would then show the labels only if the step had ended plainly, with the same applied index and the same batches, and answer again otherwise.
+
+`experiments/overlap/under_mpi.py` measures the best that this could do: 150 µs of work that costs no more for being moved, and is never thrown away. Four ranks of MPICH 5.0 had a core each on one machine, and the forms took turns for 150 steps each.
+The figures are the median µs from the last rank's arrival until all have left, in three runs through shared memory and one with that turned off.
+
+| Arrivals | No answers | Answers after the reduction | Drafts inside it | `Iallreduce` with no answers |
+|---|---|---|---|---|
+| Together | 32, 30, 34 | 183, 179, 182 | 181, 179, 182 | 30, 28, 31 |
+| One rank 2 ms late | 32, 33, 32 | 181, 182, 182 | 181, 182, 178 | 29, 31, 29 |
+| Together, with no shared memory | 45 | 190 | 200 | 47 |
+| One late, with no shared memory | 40 | 189 | 186 | 36 |
+
+**Drafts hid nothing, so they were again not shipped.** They do no harm to speak of, but the step waits for the last rank. Its reduction is short, and makes no progress while it works. Early ranks could hide all of their answers, which shortens no step while the last one has answers too.
+
+Charging them truly is as hard. A rank can't tell whether its draft has delayed the others, since a request that is unfinished afterwards may have been waiting for this very rank. Charged in full, drafts would cost the budget more than plain answers, by those that are dropped.
+They gain only where a reduction takes far longer than the answers and goes on without the rank, as over Saltmarsh's sockets between busy machines. Nothing here ran on a real fabric, or on one that reduces in its switches.
+
 ## Not built
 
 | Design | Why |

@@ -68,7 +68,6 @@ Each was seen once or found by reading, and has no script.
 - After a restore from a backup with gaps, an alarm claimed 883 missed steps. Two tries didn't repeat it.
 - A client remembers a cancelled `add` with no limit in time.
 - An edge from -180 to 179.99999999999994 is refused on an object near that seam, which 0.3.0 did not do.
-- A spiky polygon of 4,000 vertices holds a rank for 18 s, where it took 9.
 - The fix of [fields that fill one buffer](bugs/bug-1714-fields-that-fill-one-buffer.md) has no rule for old logs, so a `where` on such fields could replay differently.
 - A branch's rank that has no agent or shared memory should stall the branch, with only a warning.
 - Agents read waiting maps in their event loop, so a run's folder that hangs may stop them.

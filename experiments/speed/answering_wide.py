@@ -4,6 +4,7 @@ Four ranks of 488 patches each hold one square of a mesh that is `side` squares 
 all of that mesh. With `side=1` they hold the whole of it, and with `hot=1` the square that most queries reach. Each
 rank starts after a pass over 64 MB, and every fourth step follows a regrid. Its time covers declaring the layout and
 the bounds, and the lane. The digest covers every byte of the answers but their costs, to compare two commits.
+It can differ by an extreme's count of the cells that it has read, which audits change.
 
     python -m experiments.speed.answering_wide [steps=200] [questions=100] [side=32] [hot=1] [patches=488] [kinds=max]
 """

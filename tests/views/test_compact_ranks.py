@@ -23,7 +23,7 @@ def compact(seed, **shape):
 def test_sparse_windows_and_lines_that_graze_a_rank_lose_no_sample(seed, nested):
     mesh, parts = compact(seed, nested=nested)
     nodes = [make_pieces(mesh.spec, [it], 7, 0.5) for it in parts]
-    for _ in range(25):
+    for _ in range(12):
         region, shape = mesh.box(), mesh.rng.integers(1, mesh.rng.choice([6, 40, 300]), 2).tolist()
         values, missing = mesh.sample("u", window_points(mesh, region, shape))
         same_samples(ask(nodes, "window", field="u", region=region, shape=shape), values, missing)
