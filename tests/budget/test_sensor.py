@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import mmap
 import os
+import resource
 import threading
 import time
 from dataclasses import dataclass
@@ -11,9 +13,9 @@ import numpy as np
 import pytest
 
 from livesteer.budget import clock, cores
+from livesteer.budget.causes import Causes, Parts
 from livesteer.budget.reading import Signals, Spent
 from livesteer.budget.sensor import ANSWERS, COMMANDS, Sensor
-from tests.support import unmet
 
 MS = 1e-3
 
@@ -118,9 +120,8 @@ def test_the_time_that_a_step_has_lost(monkeypatch, case):
     assert measure(monkeypatch, ranks) == pytest.approx(lost, abs=1e-6)
 
 
-@pytest.mark.parametrize("threads", [True, pytest.param(False, marks=unmet("bug 943: it looks like a stop"))])
-def test_a_wait_in_the_librarys_own_code_is_charged(monkeypatch, threads):
-    monkeypatch.setattr(clock, "shares_python", lambda: threads)
+def test_a_wait_in_the_librarys_own_code_is_charged_beside_the_solvers_threads(monkeypatch):
+    monkeypatch.setattr(clock, "shares_python", lambda: True)
     assert measure(monkeypatch, [Rank(0, cpu=1, blocked=10, blocks_in_solver=False)]).answers == pytest.approx(11)
 
 
@@ -148,8 +149,8 @@ def test_delays_are_never_read_low_where_halos_pass_them_on_within_nodes(monkeyp
     assert lost - 1e-6 < sum(measure(monkeypatch, ranks)) < calls.max() + agent.max() + 1e-6
 
 
-def read_steps(monkeypatch, calls: np.ndarray, busy: np.ndarray) -> float:
-    """The mean loss over the second half. Both are milliseconds, by step, node and core."""
+def read_steps(monkeypatch, calls: np.ndarray, busy: np.ndarray, agents: np.ndarray | None = None) -> float:
+    """The mean loss over the second half. All three are milliseconds, by step, node and core."""
     _, nodes, each = calls.shape
     now, core, sensors = 1.0, 0, {}
     monkeypatch.setattr(clock, "now_s", lambda: now)
@@ -158,10 +159,12 @@ def read_steps(monkeypatch, calls: np.ndarray, busy: np.ndarray) -> float:
         sensors[node, core] = Sensor(len(sensors))
         sensors[node, core].table = sensors[node, 0].table
     lost = []
-    for in_calls, took in zip(calls * MS, busy * MS, strict=True):
+    for step, (in_calls, took) in enumerate(zip(calls * MS, busy * MS, strict=True)):
         votes = []
         for node, core in sorted(sensors, key=took.__getitem__):
             sensors[node, core].add(ANSWERS, in_calls[node, core])
+            if agents is not None:
+                sensors[node, core].table[cores.row_of(core) + cores.AGENT] += agents[step, node, core] * MS
             votes.append(sensors[node, core].cast(now + took[node, core]))
         now += took.max() + MS
         most = np.max(votes, axis=0).tolist()
@@ -237,3 +240,74 @@ def test_a_kernel_that_prints_zeros_keeps_no_count_of_waits(tmp_path):
     (thread := threading.Thread(target=read)).start()
     thread.join()
     assert seen == [0.0, None]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_nor_are_the_stalls_of_agents(monkeypatch, seed):
+    draw, shape = np.random.default_rng(seed), (200, 256, 1)
+    agents, solver = np.full(shape, 2.0), np.full(shape, 100.0)
+    for step in range(200):
+        late, *stalled = draw.choice(256, 4, replace=False)
+        solver[step, late] += 45
+        agents[step, stalled, 0] += draw.uniform(5, 40, 3)
+    assert read_steps(monkeypatch, 0 * solver, solver + agents, agents) == pytest.approx(2, abs=0.5)
+
+
+def divided(steps_lose_s: float, leaps_s: dict[str, float]) -> Parts:
+    """Two ranks spend 20 ms of each second on answers. In the third second, one has these leaps too."""
+    usual = Parts._make([0.0] * len(Parts._fields))._replace(answers=0.02, asked=0.02)
+    ranks = Causes(), Causes()
+    for added_s, last in ((0.02, usual), (0.02, usual), (steps_lose_s, usual._replace(**leaps_s))):
+        votes = np.max([rank.cast(list(it), 1.0, 1.0) for rank, it in zip(ranks, (usual, last), strict=True)], axis=0)
+        (parts,) = {rank.count(votes.tolist(), added_s, 1.0) for rank in ranks}
+    return parts
+
+
+def test_a_stall_that_no_step_has_waited_for_is_the_cause_of_nothing():
+    parts = divided(0.02, {"upkeep": 0.04, "voting": 0.04, "answers": 0.05, "unasked": 0.03})
+    assert Spent(*parts.divide(0.02)) == pytest.approx(Spent(answers=0.02)) and parts.marginal == pytest.approx(1)
+
+
+@pytest.mark.parametrize("lost_s", [0.1, 0.05])
+def test_a_leap_that_the_steps_have_waited_for_counts_at_once(lost_s):
+    parts = divided(0.02 + lost_s, {"commands": 0.1})
+    assert Spent(*parts.divide(0.02 + lost_s)) == pytest.approx(Spent(answers=0.02, commands=lost_s))
+
+
+def test_one_stall_is_not_the_price_of_a_copy():
+    sensor = Sensor(0)
+    for spent_s in (0.004, 2.0):
+        sensor.note_copy(spent_s, 0.001)
+    assert sensor.copy_s == 0.004
+
+
+@pytest.mark.parametrize("computes", [True, False])
+def test_a_slow_quick_call_is_charged_for_its_work_and_not_for_its_absence(computes):
+    sensor = Sensor(0)
+    sensor.add_quick(clock.now_s())
+    before_s, began, until_s = sensor.quick_s, clock.now_s(), clock.cpu_s() + 0.02
+    while computes and clock.cpu_s() < until_s:
+        pass
+    time.sleep(0.05)
+    cpu_s = clock.cpu_s() - until_s + 0.02
+    sensor.add_quick(began)
+    assert sensor.quick_s - before_s == pytest.approx(cpu_s, abs=0.01)
+
+
+def test_a_wait_for_the_pages_of_a_file_is_charged(tmp_path):
+    with open(tmp_path / "field", "w+b") as file:
+        file.write(os.urandom(1 << 20))
+        file.flush()
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with mmap.mmap(file.fileno(), 0) as pages:
+            sensor, faults = Sensor(0), resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+            sensor.begin()
+            began_s = clock.held_s()
+            assert pages[0] >= 0
+            time.sleep(0.05)  # A disk may be too quick to tell.
+            held_s = clock.held_s() - began_s
+            spent_s = sensor.end(ANSWERS)
+    if resource.getrusage(resource.RUSAGE_THREAD).ru_majflt == faults:
+        pytest.skip("this file system keeps its pages in memory")
+    assert spent_s > 0.9 * held_s

@@ -35,6 +35,8 @@ _TRIALS_SHARE = 0.02  # of the budget, for finding out whether ballots that bloc
 
 
 class Rhythm:
+    __slots__ = ("__dict__", "cadence", "copy_due", "fetch_steps", "regular", "step_s")  # native/step.c reads these.
+
     def __init__(self) -> None:
         self.step_s = 0.0
         self.skipped_steps = 0  # after each step that has a ballot

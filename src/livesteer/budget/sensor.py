@@ -102,7 +102,7 @@ class _Meetings(Struct, gc=False):
     count: float = 0.0
     waited_s: float = 0.0
     batches: float = 0.0  # So many were the first after a ballot,
-    before_s: float = 0.0  # and came so long after those in all.
+    before_s: float = 0.0  # and the solver had worked for so long in all since those.
 
 
 _LEAST, _MOST, _MEETINGS = [len(it.__struct_fields__) for it in (_Least, _Most, _Meetings)]
@@ -249,7 +249,7 @@ class Sensor(Sums):
         if self._met_after != self.left_at:
             self._met_after = self.left_at
             met.batches += 1
-            met.before_s += clock.now_s() - held_s - self.left_at
+            met.before_s += max(self._aside_until - self.left_at - self.quick_s, 0.0)
 
     def worked_s(self) -> float:
         """A CPU clock for part of a timed call. It stands still while MPI spins."""

@@ -5,7 +5,8 @@ from __future__ import annotations
 import math
 import os
 from collections.abc import Callable, Sequence
-from operator import sub
+from operator import neg, sub
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -30,12 +31,24 @@ _INTAKE_MAX = 0.8  # of the commands' time. Gateways price commands by what is l
 _LANE_TURN_S = 3.0
 
 
+class _Most(NamedTuple):
+    """The votes that come before the sensor's. The greatest of each counts."""
+
+    budget: float = 0.0  # with its number, so that the newest counts. A node whose agent is lost hears of no change.
+    admitted_s: float = 0.0
+    crowding: float = 1.0
+    actions_s: float = 0.0
+
+
+_MOST = len(_Most._fields)
+
+
 class Accounts:
     """They are settled once a period, by votes that ride in a ballot."""
 
     __slots__ = ("__dict__", "__weakref__", "past_s", "skipped_steps")  # native/step.c uses these in place.
 
-    WIDTH = 4 + Sensor.WIDTH
+    WIDTH = _MOST + Sensor.WIDTH
 
     def __init__(self, budget: float, sensor: Sensor, publisher: Publisher) -> None:
         self.sensor = sensor
@@ -84,7 +97,7 @@ class Accounts:
         actions_s, self._counted_actions_s = self.actions_s - self._counted_actions_s, self.actions_s
         if not node:
             signals = Signals(frameless=cramped or self._keeps_no_frames(now), commanded=commanded)
-            return [0.0, 0.0, -1.0, -actions_s, *self.sensor.cast_period(signals, 1.0)]
+            return [*map(neg, _Most(actions_s=actions_s)), *self.sensor.cast_period(signals, 1.0)]
         floats, words = node.board.floats, node.outbox.ints
         self.calls = node.board.ints[board.CALLS]
         signals = Signals(
@@ -106,16 +119,16 @@ class Accounts:
         self.sensor.frame_s = self._publisher.plan_frames(signals.watched, free_s)
         before_s, self._admitted_s = self._admitted_s, node.board.admitted_s()
         admitted_s = max(map(sub, self._admitted_s, before_s), default=0.0)
-        # The newest budget counts, since a node whose agent is lost hears of no change.
-        most = [floats[board.BUDGET], max(admitted_s, 0.0), self.sharers * self.sensor.slowness, actions_s]
-        return [-it for it in most] + self.sensor.cast_period(signals, self.sharers)
+        most = _Most(floats[board.BUDGET], max(admitted_s, 0.0), self.sharers * self.sensor.slowness, actions_s)
+        return [*map(neg, most), *self.sensor.cast_period(signals, self.sharers)]
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
         self.past_s = self.now_s
-        reading = self.sensor.count_period(votes[4:], in_step, rhythm.skipped_steps > 0)
-        actions_s = min(-votes[3], reading.spent.commands)
-        reading = reading._replace(admitted_s=-votes[1], actions_s=actions_s, follows_calm=self._was_calm)
+        most = _Most._make(map(neg, votes[:_MOST]))
+        reading = self.sensor.count_period(votes[_MOST:], in_step, rhythm.skipped_steps > 0)
+        actions_s = min(most.actions_s, reading.spent.commands)
+        reading = reading._replace(admitted_s=most.admitted_s, actions_s=actions_s, follows_calm=self._was_calm)
         if not self.has_budget():
             reading = reading._replace(spent=Spent(), drift_lost=0.0, admitted_s=0.0, actions_s=0.0, intake_s=0.0)
         if starting := controller.allowance.period < STARTING_PERIODS:
@@ -126,7 +139,7 @@ class Accounts:
             intake_s = min(reading.intake_s, _INTAKE_MAX * (reading.spent.commands - reading.actions_s))
             spent = reading.spent._replace(commands=reading.spent.commands - intake_s, intake=intake_s)
             reading = reading._replace(spent=spent)
-        budget = board.unnumbered(-votes[0]) or controller.allowance.budget
+        budget = board.unnumbered(most.budget) or controller.allowance.budget
         billed = reading._replace(spent=rhythm.batches.billed(reading.spent))
         least = rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1)
         controller.settle(billed, budget, rhythm.step_s, rhythm.batches.gap_s, least)
@@ -141,7 +154,7 @@ class Accounts:
             controller.allowance,
             command_rate=rhythm.batches.rate_for_gateways(controller.allowance.command_rate),
             commands_step=self._voted_step,
-            crowding=-votes[2],
+            crowding=most.crowding,
             answer_steps=math.ceil(rhythm.answer_steps / ballot_steps) * ballot_steps,
             lag_steps=lag_steps,
             expensive_meetings=rhythm.batches.are_expensive,

@@ -124,7 +124,7 @@ class Presenter:
         bound_s = self.bound_s * (serial > 1)  # Before the first, the solver was setting up.
         self._publisher.note_frame(spent_s - aside_s + bound_s, afresh=serial <= _FIRST_FRAMES)
         if self.keeping is _LASTING or serial <= _FIRST_FRAMES:  # It may have been withheld, or not be whole.
-            self.sensor.copy_s = max(spent_s + bound_s, self._publisher.expected_s(whole=True))
+            self.sensor.note_copy(spent_s + bound_s, self._publisher.expected_s(whole=True))
 
     def announce(self, step: int, time: float, news: bool, listed: bool, settled: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
