@@ -38,6 +38,7 @@ def test_a_limit_on_the_whole_job_counts_and_its_cache_does_not(
 
 def test_with_no_groups_the_machine_is_the_limit(tmp_path):
     assert available_bytes(tmp_path) == pytest.approx(psutil.virtual_memory().available, rel=0.5)
+    assert [total for _, total in limits(tmp_path)] == [psutil.virtual_memory().total]
 
 
 def test_a_rank_loads_no_networking_unless_it_talks_to_the_log():

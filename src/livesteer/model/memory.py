@@ -10,13 +10,12 @@ from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
-import psutil
-
 # By the controllers that /proc/self/cgroup names: the mount, the limit, the use, and the prefix in memory.stat.
 _FILES = {
     "": ("", "memory.max", "memory.current", ""),
     "memory": ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
 }
+_MACHINE = re.compile(rb"(?m)^Mem(?:Total|Available): +(\d+) kB")
 _UNLIMITED = 1 << 62  # Version 1 of control groups gives nearly 2**63 where version 2 gives "max".
 
 
@@ -27,8 +26,9 @@ def available_bytes(root: Path = Path("/")) -> int:
 
 def limits(root: Path = Path("/")) -> Iterator[tuple[int, int]]:
     """How many bytes each of those has left, and has in all. The caches of files and inodes count as left."""
-    machine = psutil.virtual_memory()
-    yield machine.available, machine.total
+    # Ranks look every few seconds with cold caches, and psutil then takes three times as long as this.
+    total_kb, available_kb = _MACHINE.findall(_read("/proc/meminfo", 256))
+    yield int(available_kb) << 10, int(total_kb) << 10
     with suppress(OSError):
         for limit, used, stat, caches in _groups(root, _read(f"{root}/proc/self/cgroup")):
             with suppress(OSError, ValueError):  # no such group in this container, or a limit of "max"
@@ -52,11 +52,11 @@ def _groups(root: Path, membership: bytes) -> list[tuple[str, str, str, re.Patte
     return found
 
 
-def _read(path: str) -> bytes:
+def _read(path: str, size: int = 1 << 16) -> bytes:
     """The kernel gives each of these files whole, in one call."""
     fd = os.open(path, os.O_RDONLY)
     try:
-        return os.read(fd, 1 << 16)
+        return os.read(fd, size)
     finally:
         os.close(fd)
 

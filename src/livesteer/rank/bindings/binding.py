@@ -36,7 +36,8 @@ class Stale(IntEnum):
     TABLES = 2
 
 
-_TABLES = Stale.TABLES  # Every step uses this, and an enum's attribute is slow to read.
+_NOTHING, _, _TABLES = Stale  # Every step uses these, and an enum's attribute is slow to read.
+_NO_EDITS: frozenset[str] = frozenset()
 
 
 class Unusable(Exception):
@@ -235,7 +236,7 @@ class Bindings:
             if self.staging.has_work:
                 self.run_hook(self.staging.test)
         finally:
-            self.is_updating, self.stale = False, Stale.NOTHING
+            self.is_updating, self.stale = False, _NOTHING
 
     def _holding_writes(self, on_access: Callable[[], object]) -> None:
         self.watched = None
@@ -246,11 +247,11 @@ class Bindings:
 
     def run_hook(self, hook: Callable[[], Any]) -> Any:
         """For `on_access` and the proposal. What they edit is no command's doing."""
-        edited = self.edited.copy()
+        edited = self.edited.copy() if self.edited else _NO_EDITS
         try:
             return self.run_solver(hook)
         finally:
-            if self.rules.omits_hooks_edits:
+            if self.edited and self.rules.omits_hooks_edits:
                 self.edited &= edited
 
     def run_solver(self, function: Callable[..., Any], /, *given: Any, **named: Any) -> Any:

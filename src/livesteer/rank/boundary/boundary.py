@@ -69,6 +69,7 @@ from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
 
 _NONE, _FRESH, _LASTING = Frame
+_VALUES = Stale.VALUES  # An enum's attribute is slow to read.
 _RESTS_S_MAX = 1.2 * GAP_S_MAX  # Rests that have taken so long end, since steps have grown longer.
 _LOOKING_TIMED_STEPS = 7  # A solver's work when nothing is looking is timed so often. No regrids keep time with this.
 _UNSTEADY = (
@@ -474,7 +475,7 @@ class Boundary(_native.Walk):
         self._commanding |= last > self._ledger.applied
         votes += self._end_first(first)
         if first and not runs_solver:  # `on_access` has run before the proposal, which may change diagnostics.
-            self._bindings.note_change(Stale.VALUES)
+            self._bindings.note_change(_VALUES)
         return not runs_solver
 
     def _run_ahead(self, votes: list[float], words: list[float]) -> None:

@@ -41,6 +41,9 @@ logger = logging.getLogger(__name__)
 class Publisher:
     """With no writer there is no shared memory, and little to do. Any thread may borrow, release or edit arrays."""
 
+    # native/step.c uses these in place.
+    __slots__ = ("__dict__", "__weakref__", "binding_s", "fetching_s", "lending_s", "redeclared")
+
     def __init__(self, writer: FrameWriter | None) -> None:
         self.owners: dict[str, Fielded] = {}  # by key; fields of several may lie in one array
         self.bindings = Bindings()
