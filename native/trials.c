@@ -40,14 +40,14 @@ static bool is_known(Trials *it, PyObject *command) {
     return form && PySet_Contains(OWNER(found), form) > 0;
 }
 
-static PyObject *usual_entries(Trials *it, int64_t last) {
+static PyObject *usual_entries(Trials *it, int64_t after, int64_t last) {
     bool is_first = IS(applier, is_first_attempt);
     double step = NUMBER(timeline, step);
     bool is_usual = last - LEDGER->applied <= NUMBER(terms, commands_max) && !IS(payloads, skipped) &&
                     !PyDict_GET_SIZE(OWNER(holders)) && !PySet_GET_SIZE(OWNER(remote)) &&
                     (is_first || (step > NUMBER(commands, held_through) && step > NUMBER(commands, repeated_at)));
     HELD commands = PyList_New(0);
-    for (int64_t index = LEDGER->applied + 1; is_usual && index <= last; index++) {
+    for (int64_t index = most(after, LEDGER->applied) + 1; is_usual && index <= last; index++) {
         HELD command = CALL(OWNER(decode), entry_part(LEDGER, index, NAME("body")));
         is_usual = command && HAS(command, key) && (HAS(command, builtin) || HAS(command, queued)) &&
                    number_of(Py_NewRef(FIELD(command, format))) == NUMBER(terms, format) && !HAS(command, surveyed) &&
@@ -131,9 +131,9 @@ static void note_passed(Trials *it) {
 }
 
 /* clang-format off */
-#define METHODS(X) X(usual_entries, 1, usual_entries(it, PyLong_AsLongLong(a[0]))) X(_run, 2, run(it, a[0], a[1])) \
+#define METHODS(X) X(usual_entries, 2, usual_entries(it, PyLong_AsLongLong(a[0]), PyLong_AsLongLong(a[1]))) \
     X(passes_by, 1, PyBool_FromLong(passes_by(it, a[0]))) X(count, 2, count(it, a[0], PyLong_AsLongLong(a[1]))) \
-    X(note_passed, 0, VOID(note_passed(it)))
+    X(_run, 2, run(it, a[0], a[1])) X(note_passed, 0, VOID(note_passed(it)))
 static PyMemberDef members[] = {
     {"index", T_LONG, offsetof(Trials, index)}, {"stopped_at", T_LONG, offsetof(Trials, stopped_at)},
     {"_first", T_LONG, offsetof(Trials, first)}, {"_count", T_LONG, offsetof(Trials, count)},

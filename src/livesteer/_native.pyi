@@ -237,10 +237,10 @@ class Trials:
 
     def _bind(self, parts: dict[str, object], /) -> None: ...
     def _run(self, commands: list[Command], is_harmless: Callable[[], bool] | None, /) -> list[float]: ...
-    def usual_entries(self, last: int, /) -> list[Command] | None:
+    def usual_entries(self, after: int, last: int, /) -> list[Command] | None:
         """A shortcut for `Commands.choose`, at a boundary that has no needs. It gives None in any doubt.
 
-        Otherwise these are the entries up to `last`. All may share a vote, and none runs a handler or a reaction.
+        Otherwise these are the entries in that range. All may share a vote, and none runs a handler or a reaction.
         """
     def passes_by(self, command: Command, /) -> bool:
         """Whether it is a known kind of write, to a box that has none of this rank's cells. It reads no field."""

@@ -469,7 +469,7 @@ class Boundary(_native.Walk):
         """
         last, runs_solver = self._voter.ballot.frontier, False
         self._begin_first()
-        if self._commanding or (first := self._commands.tentative.usual_entries(last)) is None:
+        if self._commanding or (first := self._commands.tentative.usual_entries(self._ledger.applied, last)) is None:
             first, last, runs_solver = self._commands.choose(last, self._may_meet())
         self.situation.due.last = last
         self._commanding |= last > self._ledger.applied
@@ -636,7 +636,7 @@ class Boundary(_native.Walk):
             self._objects.compare(self._comm, self._attempt > 0)
             self._voter.compare_assigned()
             sensor.end(UPKEEP)
-        if is_due or self._may_use_objects():
+        if is_due or commands.needs() & needs.BARS_APPLYING_WITH_STALE_OBJECTS:
             commands.update_objects()
         changes = commands.changes
         has_ridden = commands.has_passed_up_to(last)

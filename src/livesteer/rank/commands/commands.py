@@ -114,14 +114,8 @@ class Commands:
 
     # native/step.c and native/trials.c use these in place.
     __slots__ = (
-        "__dict__",
-        "__weakref__",
-        "applying",
-        "habits",
-        "held_through",
-        "holds_errors",
-        "phase",
-        "repeated_at",
+        *("__dict__", "__weakref__"),
+        *("applying", "habits", "held_through", "holds_errors", "phase", "repeated_at"),
     )
 
     def __init__(
@@ -213,9 +207,9 @@ class Commands:
         self._owing = 0  # The reactions that series share see the index of the newest. It is 0 before format 6.
 
         self.tentative = Tentative(
-            self._applier, self.failures, self._outcomes.lap_s, commands=self, ledger=self.ledger, bindings=bindings,
+            self._applier, self.failures, self._outcomes.lap_s, COMMANDS_MAX, commands=self, ledger=self.ledger,
             reactions=self._reactions, by_effect=self._reactions.by_effect, timeline=self.timeline, plans=self._plans,
-            payloads=self.payloads, fates=self._fates, names=self._names,
+            bindings=bindings, payloads=self.payloads, fates=self._fates, names=self._names,
         )  # fmt: skip
         self.payloads.skipped = frozenset(script.skipped)
         self.payloads.added = script.out_of_turn.keys()
@@ -361,11 +355,13 @@ class Commands:
 
     def choose_ahead(self, ready: int, count: int, has_needs: bool) -> list[Command]:
         """Up to so many of this rank's entries after `ready`. One that is declared to have effects would be in vain."""
-        if has_needs and self.needs() & needs.BARS_RUNNING_AHEAD:
-            return []
-        commands, runs_solver = self._sharing_a_vote(min(self.ledger.have, ready + count), ready - self.ledger.applied)
-        if runs_solver:
-            commands.pop()
+        last = min(self.ledger.have, ready + count)
+        if has_needs or (commands := self.tentative.usual_entries(ready, last)) is None:
+            if self.needs() & needs.BARS_RUNNING_AHEAD:
+                return []
+            commands, runs_solver = self._sharing_a_vote(last, ready - self.ledger.applied)
+            if runs_solver:
+                commands.pop()
         for place, command in enumerate(commands):
             if command.effects and not command.queued:
                 return commands[:place]
@@ -423,9 +419,12 @@ class Commands:
             self._fates.write(None)
         has_arrived = self.pauses.reach(self.timeline, self.is_ending)
         if self._plans.running and self._plans_step != self.timeline.step:
+            self._prepare_for_actions()  # Before format 7, `on_access` ran only once, and before the series moved.
             _native.without_traps(self._follow_plans, ())
         self._compare_times()
         self.timeline.untimed_call |= self.timeline.time is None  # Another rank may have given none.
+        if self._schedules.waiting and self._may_act():
+            self._prepare_for_actions()
         if self._attempt > 1:
             self._out_of_turn.find(last)
         if (
@@ -1131,6 +1130,14 @@ class Commands:
             result = self._begin_plan(index, command) if command.name == FOLLOW else self._order(index, command, None)
             self._repeats.note_run(index)
             self._outcomes.note_action(index, result, self._repeats.actions.get(index))
+
+    def _prepare_for_actions(self) -> None:
+        if self._schedules.waiting and self.needs() & needs.FIELD_SCHEDULES:
+            self.update_objects()
+
+    def _may_act(self) -> bool:
+        """Whether an action is due. One from before format 4 may yet be, once `publish` gives the time."""
+        return bool(self._due_actions()) or (self._schedules.timed and self.timeline.time is None)
 
     def _due_actions(self) -> Sequence[int]:
         return self._schedules.due(self.timeline.now) if self._schedules.waiting else ()

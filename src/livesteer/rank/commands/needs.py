@@ -40,6 +40,8 @@ BARS_RUNNING_FIRST = _all_but(_OWN | REPEATS | SCHEDULES | FIELD_SCHEDULES | SER
 BARS_RUNNING_AHEAD = BARS_RUNNING_FIRST | REPEATS
 # With no entry due, the solver needn't bring its objects up to date.
 BARS_STALE_OBJECTS = _all_but(_OWN | SCHEDULES | SERIES | REFUSAL)
+# Nor need it once the boundary's step is known, since `Commands.apply` sees to that if an action is due.
+BARS_APPLYING_WITH_STALE_OBJECTS = BARS_STALE_OBJECTS & _all_but(FIELD_SCHEDULES)
 # With no entry due, the next boundary needn't call `Commands.apply`.
 BARS_SKIPPING_COMMANDS = _all_but(DELETIONS)
 # native/step.c does the work of `apply` and `publish`. Monitors, new declarations and a checkpoint bar that too.

@@ -45,9 +45,7 @@ class _Terms(Struct):
     """The constants that native/trials.c uses."""
 
     commands_max: int
-    agreed: dict[
-        float, Result | None
-    ]  # By each vote that lets a command stand: its result on a rank with no part in it.
+    agreed: dict[float, Result | None]  # By each vote that lets a command stand: the result of a rank that it missed.
     format: int = FORMAT
     missed: Result = MISSED
     missed_vote: float = _VOTES["missed"]
@@ -63,7 +61,9 @@ class Tentative(Trials):
 
     __slots__ = ("_applier", "_done", "_failures", "_kept_bytes", "_lap_s", "_side_effects", "passed")
 
-    def __init__(self, applier: Applier, failures: Failures, lap_s: Callable[[], float], **parts: object) -> None:
+    def __init__(
+        self, applier: Applier, failures: Failures, lap_s: Callable[[], float], commands_max: int, **parts: object
+    ) -> None:
         """`parts` are those of `Commands` that native/trials.c names."""
         self.index = 0  # The command with this index is running.
         self.stopped_at = 0  # Some rank has stopped at the command with this index, so it is to run alone.
@@ -81,7 +81,7 @@ class Tentative(Trials):
         self._done: deque[Trial] = deque()  # This rank could take these back.
         agreed = {vote: Result(fate, True) for fate, vote in _VOTES.items() if vote < _VOTES["deleted"]}
         self._bind(parts | {
-            "terms": _Terms(COMMANDS_MAX, {_CHECKED: None, **agreed}), "applier": applier, "targets": applier.targets,
+            "terms": _Terms(commands_max, {_CHECKED: None, **agreed}), "applier": applier, "targets": applier.targets,
             "found": applier.found, "holders": applier.holders, "remote": applier.remote, "passed": self.passed,
             "done": self._done, "lap_s": lap_s, "decode": decode_command, "name_of": name_in_log, "astuple": astuple,
             "Mesh": Mesh, "Trial": Trial, "Receipt": Receipt,
