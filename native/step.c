@@ -201,7 +201,7 @@ static void vote_first(Walk *it, PyObject *step, PyObject *propose) {
     if (NUMBER(ballot, frontier) > frontier) it->late_share += (!RIDER(end) - it->late_share) / AHEAD_TRIALS;
     double gap_s = NUMBER(rhythm, step_s) * NUMBER(rhythm, cadence);
     bool is_worth_it = gap_s >= AHEAD_FROM_S && it->late_share <= 0.5;
-    it->ahead = is_worth_it ? fmin(AHEAD_SHARE * gap_s / (1e-9 - RIDER(end + 1)), AHEAD_MAX) : 0;
+    it->ahead = is_worth_it ? fmin(AHEAD_SHARE * gap_s / fmax(-RIDER(end + 1), 1e-9), AHEAD_MAX) : 0;
 }
 
 static void note_passed(Walk *it, PyObject *step) {

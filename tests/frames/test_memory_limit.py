@@ -18,7 +18,7 @@ from livesteer.agent.bulk.blob_file import BlobFile
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
-from livesteer.frames import room
+from livesteer.frames import pool, room
 from livesteer.frames.reader import FrameLost
 from livesteer.model.entries import Blob
 from livesteer.tracks import snapshot
@@ -120,6 +120,32 @@ def test_a_lent_field_that_the_disk_lacks_too_is_lost_and_never_wrong(job, tmp_p
     shutil.rmtree(spill.disk, ignore_errors=True)
     with pytest.raises(FrameLost):
         field(scene.frames.frame(1, scene.serial).apart(), "level")
+
+
+@pytest.mark.parametrize("is_alike", [True, False])
+def test_ranks_in_the_same_groups_share_a_look_and_give_way_no_later(job, tmp_path, monkeypatch, is_alike):
+    clock, word, looked_at, limits = [100.0], memoryview(bytearray(8)).cast("q"), [], room.limits
+    monkeypatch.setattr(pool, "monotonic", lambda: clock[0])
+    monkeypatch.setattr(pool, "_WATCH_S", 2.0)
+    scenes, looks = [Scene(tmp_path, cells=512, rank=rank) for rank in range(2)], []
+    for rank, scene in enumerate(scenes):
+        assert all(private(scene) for _ in range(4))
+        monkeypatch.setattr(room, "membership", lambda rank=rank: b"job" if is_alike else b"task %d" % rank)
+        looks.append(room.SharedLooks(word))
+    monkeypatch.setattr(room, "limits", lambda: looked_at.append(clock[0]) or limits())
+
+    def give_way(rank, at):
+        clock[0] = at
+        scenes[rank].writer.pool.give_way(looks=looks[rank])
+
+    for rank, at in [(0, 200), (1, 201.5), (0, 202), (1, 202), (1, 203.5)]:
+        give_way(rank, at)
+    assert looked_at == ([200, 202] if is_alike else [200, 201.5, 202, 203.5])
+    job.used += job.left() + 100 * MIB
+    for rank in range(2):
+        before = held_bytes(job.folder)
+        give_way(rank, looked_at[-1] + 2)
+        assert held_bytes(job.folder) < before - 12 * MIB
 
 
 def test_frames_give_way_to_a_solver_that_grows_and_to_a_request_that_waits(job, tmp_path):

@@ -32,7 +32,8 @@ PLACES, WANTED, CATALOGUE = range(3)
 LISTENER = 3  # the agent's listener for late bells, if it wants them
 CALLS = 4  # the agent counts the times that it has had something new for the ranks' accounts
 WARY = 5  # the agent's: not 0 while boundaries are to wait for this node's batches
-PASSED = 56  # the ranks': 1 more than the last step at which any has gone on. It has a cache line to itself
+PASSED = 56  # the ranks': 1 more than the last step at which any has gone on. The agent's words avoid its cache line
+ROOMY = 57  # the ranks': for `room.SharedLooks`
 # Float words, all the agent's: the budget, and until when each of the budget's signals holds.
 BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, PRESSED_UNTIL = range(8, 13)
 SHORT_UNTIL, HOGGED_UNTIL, FLOODED_UNTIL = range(13, 16)

@@ -223,7 +223,7 @@ class Pool(Lender):
             )
             self._trimmed, self._trimmed_at = self.kept.newest, now
 
-    def give_way(self, at_once: bool = False) -> None:
+    def give_way(self, at_once: bool = False, looks: room.SharedLooks | None = None) -> None:
         """Now and then, free old copies. If the job needs the memory that frames hold, they lose all but the pinned."""
         if (now := monotonic()) < self._watch_at and not at_once:
             return
@@ -235,10 +235,15 @@ class Pool(Lender):
         ):
             self._swept_at = now
             self._free_superseded(large)
-        with suppress(OSError):  # The solver may have used all its descriptors, and that must not end it.
-            if large and room.is_short(self._folder, room.FOR_KEEPING):
-                self.withdraw(*large)
-                self._give_up(large)
+        if looks and not at_once and now < (trusted_until := looks.roomy_at() + _WATCH_S):
+            self._watch_at = trusted_until
+        elif large:
+            with suppress(OSError):  # The solver may have used all its descriptors, and that must not end it.
+                if room.is_short(self._folder, room.FOR_KEEPING):
+                    self.withdraw(*large)
+                    self._give_up(large)
+                elif looks:
+                    looks.note_room(now)
 
     def _free_superseded(self, buffers: list[Buffer]) -> None:
         """Whole copies are rare, so once a newer one is proved, the older one's pages go back if they lie idle."""

@@ -11,14 +11,16 @@ empty file of the size that it wants, and then counts all the claims. Whoever lo
 from __future__ import annotations
 
 import errno
+import math
 import os
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from zlib import crc32
 
-from livesteer.model.memory import limits
+from livesteer.model.memory import limits, membership
 
 # Shares of the margin. Frames stop first, then are given up, and that leaves room for uploads and tracks' snapshots.
 FOR_FRAMES, FOR_KEEPING, FOR_REQUESTS = 1.0, 0.5, 0.25
@@ -29,6 +31,26 @@ _CLAIM_S = 30.0  # An older claim is a dead process's, or is no longer wanted.
 class NoRoom(OSError):
     def __init__(self) -> None:
         super().__init__(errno.ENOMEM, "the job is too near its memory limit")
+
+
+class SharedLooks:
+    """A look takes 250 microseconds with cold caches, and ranks in the same control groups would all find the same.
+
+    So one that finds room says when, in a word of the node's: the time in milliseconds, and a hash of its groups.
+    """
+
+    _HASHES = 1 << 22
+
+    def __init__(self, word: memoryview) -> None:
+        self._word, self._own = word, crc32(membership()) % self._HASHES
+
+    def roomy_at(self) -> float:
+        """When this rank or one like it was the last to find room."""
+        at_ms, theirs = divmod(self._word[0], self._HASHES)
+        return at_ms / 1000 if at_ms and theirs == self._own else -math.inf
+
+    def note_room(self, at: float) -> None:
+        self._word[0] = int(1000 * at) * self._HASHES + self._own
 
 
 def is_short(folder: Path, share: float, claimed: int = 0) -> bool:

@@ -37,6 +37,14 @@ def limits(root: Path = Path("/")) -> Iterator[tuple[int, int]]:
                     yield most - int(_read(used)) + cache, most
 
 
+def membership() -> bytes:
+    """Two processes of a machine have the same `limits` if this is the same."""
+    try:  # Containers name their groups from their own roots.
+        return _read("/proc/self/cgroup") + os.readlink(b"/proc/self/ns/cgroup")
+    except OSError:
+        return b"process %d" % os.getpid()
+
+
 @lru_cache(1)
 def _groups(root: Path, membership: bytes) -> list[tuple[str, str, str, re.Pattern[bytes]]]:
     """Each group's three files, and a pattern for its caches. Building paths takes longer than reading the files."""

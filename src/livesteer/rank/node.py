@@ -10,10 +10,11 @@ from time import monotonic
 
 from livesteer._native import arrive
 from livesteer.frames import persistent
-from livesteer.frames.board import CATALOGUE, LISTENER, PERSISTENT, PERSISTENT_UNTIL, PLACES, Board
+from livesteer.frames.board import CATALOGUE, LISTENER, PERSISTENT, PERSISTENT_UNTIL, PLACES, ROOMY, Board
 from livesteer.frames.folder import other_release
 from livesteer.frames.late_bell import LateBell
 from livesteer.frames.outbox import PLACE, Outbox
+from livesteer.frames.room import SharedLooks
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.release import refusal
@@ -41,6 +42,7 @@ class Node:
         self.ints = board.ints
         self._words = self.outbox.ints
         self._finished = board.finished
+        self._looks = SharedLooks(board.ints[ROOMY:])
         self._warn_at = monotonic() + _UNSEEN_S
         self._folder.ring(newcomer=True)
 
@@ -54,7 +56,7 @@ class Node:
 
     def give_way(self, at_once: bool = False) -> None:
         with self._writer.pool:
-            self._writer.pool.give_way(at_once)
+            self._writer.pool.give_way(at_once, self._looks)
 
     def follow_agent(self) -> bool:
         """Call it a few times a second. True if the rank has moved to other files."""
