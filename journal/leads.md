@@ -41,7 +41,8 @@ Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-set
 
 - At the default budget on four cores, `python -m faults --clusters 1 --rate 100 --seed 822773 singly-log` delayed acks by up to 44 s.
 - With spare cores a looping slow view is never held back, and stock queries waited up to 4 s beside it.
-- On a nested mesh, a slow derived field stopped all stock queries for 30 s or more.
+- On a nested mesh, a slow derived field stopped all stock queries for 30 s or more. With 10 ms for each call on 512 patches, another user waited 0.07 s at most on frames, and 0.48 s at the boundary.
+- Beside a load that uses the whole budget, a solver with its own arrays gave a gather of 154 MB its first chunk in 1.4 s, and gave the next two none in 40 s each. By reading, the first copy was still being paid for at the floor of the background rate. With lent arrays on shared cores, a first chunk took 5.7 s at steps of 1 s.
 - Gathers in a loop beside six loops of queries got 42 to 61 through in 14 s, and 259 under 8e7a9b2, on a loaded machine.
 - Checking whether a token is revoked took a third of a saturated gateway's time.
 - In `abacus-timers` at 5%, agents are charged about 2 points [for five queries a second](bugs/bug-1330-one-of-a-crowd-sees-few-steps.md).
@@ -52,7 +53,7 @@ Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-set
 - A Dataset with `crs="unknown"` is refused.
 - On uneven ranks, a lone 4 by 4 track on a still unstructured mesh was stopped as too dear.
 - A snapshot that keeps inode numbers is noticed [only by the witness](witness.md), and a copy of a copy may be compared with the wrong original.
-- `overload/test_overload.py::test_a_runaway_client_starves_nobody` failed once in a full run on a crowded machine, where a patient client was refused. With three copies on four cores it failed 1 of 12 times, and 2 of 12 at f1502234. Alone on four cores it passed 4 of 4 on each. The cause was not traced.
+- `overload/test_overload.py::test_a_runaway_client_starves_nobody` failed once in a full run on a crowded machine, where a patient client was refused. With three copies on four cores it failed 1 of 12 times, and 2 of 12 at f1502234. Alone on four cores it passed 4 of 4 on each. [Bug 2909](bugs/bug-2909-newcomers-beside-a-runaway-are-refused.md) is the likely cause.
 
 ## Left by the testers of 0.3.0 and of its fixes
 
@@ -72,7 +73,7 @@ Each was seen once or found by reading, and has no script.
 - A branch's rank that has no agent or shared memory should stall the branch, with only a warning.
 - Agents read waiting maps in their event loop, so a run's folder that hangs may stop them.
 - A start that was delayed by 2 ms made a client change gateway in the simulator, which looks like [bug 911](bugs/bug-911-needless-moves-when-all-are-slow.md).
-- Under faults, two alarms' actions came 148 and 170 steps late. The cause was not traced.
+- Under faults, two alarms' actions came 148 and 170 steps late. Those runs were not traced. In the simulator, under a cadence of 30, an action waits for a lost agent or lone gateway, and comes within 12 steps of its return, or 29 of a gateway's restart.
 - The guard against an `on_access` that undoes writes asks a C solver's binders before that hook, so pointers that they cache may be stale after a handler's regrid.
 - If the solver wholly discards a change that it was handed, that step still shows it, as in 0.3.0.
 - An agent whose disk takes over 2 s at its start may give up the rows that wait there.

@@ -32,3 +32,22 @@ Giving most of the token's answers to whichever connection asks one at a time wo
 **Not traced.** Agents were charged 1.6 to 2.7 points in that trial, and 2.4 to 3.6 at cdf9a99a, which five queries a second don't explain. So its status stayed near 7%.
 
 **Test.** `test_a_client_that_keeps_asking_beside_a_crowd_is_answered_four_times_a_second`, in `tests/overload/test_admission.py`, is expected to fail. The campaign keeps the probe, so its `timers` and `abacus-timers` can fail at even seeds, which have 5%.
+
+## Traced again, with the cadence
+
+A model ran `python -m faults abacus-timers timers --seed 243702 --one-call --budget 0.05 --clusters 1` on four cores of a busy machine. **Both trials still fail, and only on this probe.**
+`abacus-timers` could not even end before [bug 2901](bug-2901-repeated-command-is-never-refused.md) was fixed. No query went unanswered for a minute in its three runs.
+
+The gaps were now those of the cadence, which was 12 to 20 steps of 19 ms in `abacus-timers`, and 21 to 28 of 10 ms in `timers`. The probe allows 0.233 s and two steps, and the cadence takes a gap of 0.25 s to be brief.
+
+| Trial and build | Probes over the limit, of 17 | Longest gap, s | Queries served |
+|---|---|---|---|
+| `abacus-timers`, with bug 2901 fixed | 10 | 0.48 at most | Not kept |
+| The same, half an hour of speed work later | 3 | 0.35 | 56% |
+| `timers`, on those two builds | 8, and 7 | 0.35 at most | Not kept, and 74% |
+| `timers`, with a brief gap of 0.15 s | 0 | 0.21 | 43% |
+
+The last row passes the trial by refusing twice as many queries, in one run on a still busier machine. We did not keep it. What would meet both is a cheaper steered boundary.
+In `abacus-timers`, upkeep alone was 10 to 16%, since a waiting schedule has the solver bind at every step ([bug 265](bug-265-distant-schedule-keeps-looking.md)).
+
+**Left, by reading.** A query of a millisecond counts as expensive once the rate is at its least, and then waits for its user's gathers to be paid for. In an overload that debt is paid at a sixth of the pace that the gateway's estimate assumes. Such a query is refused only at its deadline.
