@@ -59,7 +59,8 @@ class BulkFront:
             raise Overloaded("this gateway carries as many gathers' streams as it can", 0.5)
         cluster = self._gateway.cluster
         dial = partial(secure.connect, secure.tree_keys(cluster), self._gateway.gathers.address_of(request.node))
-        self._relays.add(relay := Relay(request, len(cluster.nodes), dial, self._threads, self._ended))
+        relay = Relay(request, len(cluster.nodes), dial, self._threads, self._ended, self._gateway.queries.is_crowded)
+        self._relays.add(relay)
         return relay
 
     def _ended(self, relay: Relay, moved: int) -> None:

@@ -3,6 +3,9 @@
 If both are on this machine, a thread splices the sockets and the bytes never enter the process. If either link is TLS,
 the loop does all of it: TLS goes a record at a time, and threads that took turns at that spent most of their time
 passing the interpreter's lock. The loop takes one read of a stream in each pass, so that queries go in between.
+
+On a full link, streams would take their share from the nodes' answers, which then come too late to be of use. So while
+answers queue, a stream goes on at a trickle, by which its client knows that it lives.
 """
 
 from __future__ import annotations
@@ -20,6 +23,8 @@ from livesteer.wire.bulk_port import StreamThreads, answer_and_close, lower_prio
 from livesteer.wire.splice import relay
 
 _DIAL_S = 2.0
+_LOOK_S = 0.05
+_TRICKLE_BYTES, _TRICKLE_S = 16 << 10, 1.0
 _RECEIPTS_BYTES_MAX = 64
 
 
@@ -33,9 +38,11 @@ class Relay(asyncio.Protocol):
         dial: Callable[[Callable[[], Any]], Awaitable[Any]],
         threads: StreamThreads,
         done: Callable[[Relay, int], None],
+        is_crowded: Callable[[], bool],
     ) -> None:
         self.request, self._dial, self._threads, self._done = request, dial, threads, done
-        self._nodes = nodes
+        self._nodes, self._is_crowded = nodes, is_crowded
+        self._trickle_at = 0.0
         self._loop = asyncio.get_running_loop()
         self._agent: asyncio.Transport | None = None
         self._spliced: socket.socket | None = None
@@ -65,6 +72,7 @@ class Relay(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._opening.cancel()
         self._timer.cancel()
+        self._pending = []
         if self._agent:
             self._agent.abort()
         if self._spliced:
@@ -97,16 +105,26 @@ class Relay(asyncio.Protocol):
         self._pending.append(data)
 
     def _pass_on(self) -> None:
+        if not self._is_crowded():
+            self._write()
+        elif (now := self._loop.time()) >= self._trickle_at:
+            self._trickle_at = now + _TRICKLE_S
+            self._write(_TRICKLE_BYTES)
         if self._pending:
-            data, self._pending = b"".join(self._pending), []
-            self._moved += len(data)
-            self._client.write(data)
-        if self._agent and not (self._blocked or self._spliced or self._agent.is_closing()):
+            self._loop.call_later(_LOOK_S, self._pass_on)
+        elif self._agent and not (self._blocked or self._spliced or self._agent.is_closing()):
             self._agent.resume_reading()
+
+    def _write(self, size: int | None = None) -> None:
+        if data := b"".join(self._pending):
+            first = data[:size]
+            self._pending = [data[len(first) :]] if len(first) < len(data) else []
+            self._moved += len(first)
+            self._client.write(first)
 
     def _end(self) -> None:
         if not self._spliced:
-            self._pass_on()
+            self._write()
             self._client.close()
 
     def _check_progress(self) -> None:

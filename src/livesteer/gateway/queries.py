@@ -33,6 +33,7 @@ PARKED_MAX = 8192
 FLIGHTS_MAX = 8192
 SWEEP_S = 0.02
 _ANSWERS_FOLLOW_S = 1.0  # Ranks that queries held up may say that they have finished so long before the answers come.
+_QUEUED_S_MIN = 0.5  # Answers may always queue on the links for so long.
 _FEW_LINES = 16  # With more, going through them is worth doing only once in a pass of the loop.
 logger = logging.getLogger(__name__)
 
@@ -45,6 +46,7 @@ class Queries:
         self.waits = Waits("queries")
         self._nodes = len(cluster.nodes)
         self._run_state = run_state
+        self._tallies = tallies
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._lines = self.admission.lines
@@ -61,6 +63,15 @@ class Queries:
     @property
     def any_waiting(self) -> bool:
         return self._lines.size > 0
+
+    @property
+    def _backlog(self) -> float:
+        """How long answers queue on the links, as a share of what they may: the time until the next boundary's come."""
+        return self._tallies.queued_s / max(self._run_state.gap_s, _QUEUED_S_MIN)
+
+    def is_crowded(self) -> bool:
+        """Whether gathers should leave the links to the answers, so that no query has to be held back."""
+        return self._backlog > 1 / 2
 
     def submit(
         self,
@@ -194,7 +205,8 @@ class Queries:
     def _offer(self, flight: Flight, mark: tree.Mark, user: Hashable, now: float) -> Turn:
         if self._flights.leader(flight, mark):
             return Turn.GO if self.admission.reserve(flight) else Turn.WAIT
-        if len(self._flights.open) >= FLIGHTS_MAX:
+        # Queries that have ended or been stranded hold no room, though their answers may still fill the links.
+        if self._backlog > 1 or len(self._flights.open) >= FLIGHTS_MAX:
             return Turn.ALL_WAIT
         return self.admission.offer(flight, mark, user, now)
 

@@ -192,6 +192,10 @@ class Tallies:
         return all([child.passed_at > tally.sent_at or child.link.heard_at < since for child in owing])
 
     @property
+    def queued_s(self) -> float:
+        return self._children.queued_s
+
+    @property
     def holders(self) -> int:
         return self._children.holders
 

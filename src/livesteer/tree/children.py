@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable
 from functools import partial, reduce
 from operator import attrgetter, or_
+from statistics import median_low
 from typing import Any, Protocol
 
 from msgspec import Struct
@@ -129,6 +130,7 @@ class Children:
         self.catalogue = Catalogue()
         self.attempt = self.size = self.registry_bytes = self.asked = self.skipped = self.links_lost = 0
         self.lost: dict[str, tree.Member] = {}  # They are listed by node.
+        self.queued_s = 0.0  # Most children's messages have just waited so long, as they do if our own link is full.
         self._cluster = cluster
         self._owner = owner
         self._on_caller = on_caller
@@ -393,6 +395,8 @@ class Children:
         now = self._loop.time()
         cluster = self._cluster
         orphaned = self._orphaned()
+        queued_s = median_low([it.stamper.queued_s for it in self.current if not it.silent] or [0.0])
+        self.queued_s = queued_s - self._pulse.holdup_s(cluster.silence_s)
         for child in list(self.by_name.values()):
             silence_s = self._silence_s(child)
             if silence_s > cluster.silence_s * DROP_AFTER_SILENCES:

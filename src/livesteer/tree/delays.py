@@ -131,6 +131,8 @@ class Stamper:
 
     def __init__(self, link: Link, lag_s: Callable[[], float]) -> None:
         self.trip, self.work = Lasting(), Lasting()
+        self.queued_s = 0.0  # The latest round trip took so much longer than the quickest.
+        self._quickest_s = math.inf
         self.ranks: Release | None = None
         self.cell = tree.Cell()
         self._link, self._lag_s = link, lag_s
@@ -165,6 +167,8 @@ class Stamper:
         return self.loss.delay_s(now) + (self._rate.delay_s if self._rate else 0.0)
 
     def _add_trip(self, now: float, trip_s: float) -> None:
+        self._quickest_s = min(self._quickest_s, trip_s)
+        self.queued_s = trip_s - self._quickest_s
         self.trip.add(now, trip_s + self._hidden_s(now), self._traffic_bytes)
         if self._rate:
             self._rate.note_trip(now, trip_s)
