@@ -24,6 +24,24 @@ def test_stations_keep_their_links_to_gateways_that_stall_by_turns(stall_s):
         assert site.queries.served == 1
 
 
+@pytest.mark.parametrize("stall_s", [0.6, 1.5])
+@pytest.mark.parametrize("role", ["station", "gateway", "agent"])
+def test_no_link_is_dropped_when_all_of_a_kind_stall_together(role, stall_s):
+    with running(40, lane="boundary", step_s=1.0) as site:
+        for _ in range(5):
+            hold_up(site.world, [it for it in site.world.names if it.startswith(role)], stall_s)
+            site.world.run(2.13)
+        assert not site.moves and site.queries.served == 1
+
+
+def test_hosts_that_stall_by_turns_keep_their_links_and_fail_no_query():
+    with running(40, lane="boundary", step_s=1.0) as site:
+        for turn, stall_s in enumerate([0.25, 0.6, 1.5] * 3):
+            hold_up(site.world, [f"agent{turn % 6}", f"rank{turn % 6}"], stall_s)
+            site.world.run(2.13)
+        assert not site.moves and site.queries.served == 1
+
+
 def test_agents_keep_their_link_to_a_lone_station_that_stalls():
     with running(40, lane="boundary", step_s=1.0, stations=1) as site:
         for _ in range(3):

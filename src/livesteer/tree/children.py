@@ -139,6 +139,7 @@ class Children:
         self._losses: dict[str, Loss] = {}  # They are listed by child.
         self._rates: dict[str, Rate] = {}  # by station. Nobody can avoid a node's own link.
         self._orphaned = orphaned
+        self._orphaned_at = -math.inf  # The last tick that found this station with no gateway came then.
         self._above_s = above_s
         self._refused: dict[str, tuple[Release, float]] = {}  # Each of these children last dialled at that time.
         cluster.followers.append(self._tell_of_move)
@@ -284,7 +285,8 @@ class Children:
         link.on_close = lambda _: self._lose(child)
         # Its lag takes seconds to show, and an agent that has left for one pause must not come back for the next.
         holdup_s = self._pulse.holdup_s(self._cluster.silence_s) if child.is_agent else 0.0
-        link.send(tree.Beat(orphaned=self._orphaned(), lag_s=max(self._onward_s(), holdup_s), release=OURS))
+        orphaned = self._orphaned() or self._was_orphaned  # Other stations' agents have not all heard of the return.
+        link.send(tree.Beat(orphaned=orphaned, lag_s=max(self._onward_s(), holdup_s), release=OURS))
         if self._cluster.layout.version:
             link.send(tree.Moved(self._cluster.topology))
         self._owner.roster_changed(child)
@@ -383,6 +385,10 @@ class Children:
         self.current = [it for it in self.by_name.values() if it.ranks and it.roster.attempt == self.attempt]
         self._owner.roster_changed(changed)
 
+    @property
+    def _was_orphaned(self) -> bool:
+        return self._loop.time() < self._orphaned_at + 1.25 * self._cluster.heartbeat_s
+
     def _silence_s(self, child: Child) -> float:
         """Any of a link's connections shows that the child lives, while another waits to resend a lost packet."""
         return self._pulse.silence_s(max([it.heard_at for it in (child.link, *child.link.sides)]))
@@ -394,7 +400,8 @@ class Children:
     def _tick(self) -> None:
         now = self._loop.time()
         cluster = self._cluster
-        orphaned = self._orphaned()
+        if orphaned := self._orphaned():
+            self._orphaned_at = now
         queued_s = median_low([it.stamper.queued_s for it in self.current if not it.silent] or [0.0])
         self.queued_s = queued_s - self._pulse.holdup_s(cluster.silence_s)
         for child in list(self.by_name.values()):
@@ -404,6 +411,8 @@ class Children:
             elif silence_s > cluster.silence_s and not child.silent:
                 child.silent = True
                 self._owner.roster_changed(child)
+            if self._was_orphaned and not orphaned:
+                child.link.send(tree.Beat())
             self._beat(child, now, silence_s, orphaned)
         for link, since in list(self._strangers.items()):
             if self._pulse.silence_s(since) > _GREETING_S or len(self._strangers) > _STRANGERS_MAX:

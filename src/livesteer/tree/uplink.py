@@ -211,10 +211,10 @@ class Uplink:
         answered: asyncio.Future[None] = self._loop.create_future()
         measured_at = self._loop.time() + delays.SETTLED_S
         link_s: float | None = None
-        admitted_s, greeted = 0.0, False
+        admitted_s, greeted, ready_at = 0.0, False, -math.inf
 
         def first(link: Link, message: Any) -> None:
-            nonlocal link_s, admitted_s, greeted
+            nonlocal link_s, admitted_s, greeted, ready_at
             if link_s is None:
                 link_s = link.heard_at - link.sent_at
             is_pressed = not self.link or self._troubled or (self._parent_admits and self.lag_s > lags.SLOW_S)
@@ -223,7 +223,13 @@ class Uplink:
                 link_s, admitted_s = message.link_s or link_s, message.lag_s
             elif not greeted and not self._accepts(message, at):
                 link.close()
-            elif not answered.done() and (not measure or is_pressed or link.heard_at > measured_at):
+            elif not greeted and self._in_doubt and at != self._at and message.lag_s > self._cluster.heartbeat_s:
+                ready_at = link.heard_at + self._cluster.heartbeat_s / 2  # It was held up too, so ours may soon speak.
+            elif (
+                not answered.done()
+                and link.heard_at > ready_at
+                and (not measure or is_pressed or link.heard_at > measured_at)
+            ):
                 answered.set_result(None)
                 beat = message if isinstance(message, tree.Beat) else tree.Beat()
                 lag_s = max(beat.lag_s, admitted_s) + link_s  # Of the beats, only the first gives a lag.
