@@ -62,7 +62,7 @@ class Model:
         self._child.ranks = self._child.ranks_ok = 1
         self._staged: list[tree.Batch] = []
         self._step = 0
-        children: Any = SimpleNamespace(attempt=1, current=[self._child], asked=0, skipped=0, members=list)
+        children: Any = SimpleNamespace(attempt=1, current=[self._child], asked=0, skipped=0, members=list, queued_s=0)
         cluster = Cluster("run", "", [GatewayPlace("", "")], ["station"], ["node"])
         with self._process.current():
             self.run_state = run_state = RunState(children, cluster)
