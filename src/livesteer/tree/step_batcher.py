@@ -48,7 +48,7 @@ class StepBatcher:
             self._tell(departures)
             if self._leaves_at < self._expected_at and not self._has_batches:  # What waits has missed this boundary.
                 self._leaves_at = math.inf
-                self._leave_by(self._expected_at + 2 * self._wait_s)
+                self._leave_with_next()
 
     def add(self, batch: tree.Batch) -> None:
         children = self._children
@@ -70,7 +70,7 @@ class StepBatcher:
         bytes_max = _ALONG_BYTES_MAX_LONG if self._gap_s or self._step_s > _LONG_STEP_S else _ALONG_BYTES_MAX
         if self._loop.time() < self._expected_at and link.posted_bytes < bytes_max:
             link.post(message)
-            self._leave_by(self._expected_at + 2 * self._wait_s)
+            self._leave_with_next()
         else:
             link.send(message)
 
@@ -101,6 +101,10 @@ class StepBatcher:
         self._expected_at = max(self._expected_at, now + gap_s)
         self._awaited.discard(gateway)
         self._leave_by(now + wait_s * bool(self._awaited))
+
+    def _leave_with_next(self) -> None:
+        """In a rest the next departure is many steps away, and the ranks may take commands sooner."""
+        self._leave_by(min(self._expected_at, self._loop.time() + self._step_s) + 2 * self._wait_s)
 
     def _leave_by(self, at: float) -> None:
         if at < self._leaves_at:
