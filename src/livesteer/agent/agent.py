@@ -238,14 +238,18 @@ class Agent:
             self.frames.scan()
         if self._reporter.stall:
             self._reporter.watch(self._loop.time(), self._bulk.problem)
+        else:
+            self._reporter.note_progress(self._loop.time())
         if self._loop.time() < self._ticks_from - _EARLY_TICK_S * self._fast_path.is_sending:
             return self._look(is_rung=True)
         self._tick(is_rung=True)  # This saves a wake, and a message.
 
     def _before_beat(self) -> None:
         """A tick's report takes the beat's place."""
-        if self._loop.time() >= self._rides_from:
+        if (now := self._loop.time()) >= self._rides_from:
             self._tick()
+        else:
+            self._reporter.note_progress(now)
 
     def _note_death(self) -> None:
         if self._reporter.stall:
@@ -256,11 +260,10 @@ class Agent:
         self._timer.cancel()
         now, step_s, cluster = self._loop.time(), self._ranks.state().step_s, self.cluster
         # A boundary that has rung will probably ring again, and a look just before that would split its answers.
-        longest_s = min(2 * step_s, 2 * cluster.silence_s) if is_rung else min(step_s, 1.5 * cluster.silence_s)
-        period_s = max(longest_s, cluster.silence_s)
+        longest_s = min(2 * step_s, 2.5 * cluster.silence_s) if is_rung else min(step_s, 1.5 * cluster.silence_s)
+        wait_s = max(longest_s, cluster.silence_s)
         self._ticks_from = now + max(cluster.silence_s - 2 * step_s, _TICK_S_MIN)
-        self._rides_from = now + period_s - cluster.heartbeat_s / 2
-        wait_s = period_s + 1.75 * cluster.heartbeat_s
+        self._rides_from = now + wait_s - 2 * cluster.heartbeat_s  # Beats that are answered are so far apart.
         try:
             self._survey()
             if not self._reporter.stall:
@@ -387,6 +390,7 @@ class Agent:
             return self._note_stored(message)
         self._fast_path.await_look()
         if isinstance(message, tree.Entries):
+            self._reporter.note_progress(link.heard_at)
             self._take_entries(message)
         elif isinstance(message, tree.Keep) and message.each_step:
             self._ranks.note_followed()

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from time import monotonic
+
 from livesteer.agent.deaths import Deaths
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
@@ -37,7 +39,7 @@ class Reporter:
         self._problem = ""
         self._work_s = 0.0
         self._ballots = 0
-        self._moved_at = 0.0
+        self._moved_at = self._stepped_at = 0.0  # A ballot was last seen then, and a new step was last reported.
         self._stalled_minutes = 0
 
     def forget(self) -> None:
@@ -49,7 +51,13 @@ class Reporter:
     @property
     def stalls_at(self) -> float:
         """When the run counts as stalled, unless another step is seen to end."""
-        return self._moved_at + tree.stall_s(self._ranks.state().step_s) + _WAY_S
+        return max(self._moved_at, self._stepped_at + _WAY_S) + tree.stall_s(self._ranks.state().step_s)
+
+    def note_progress(self, now: float) -> None:
+        """The sooner a step is seen to have ended, the sooner a stall after it is. Only `watch` ends a stall."""
+        if not self.stall and (ballots := self._frames.least(control.BALLOTS)) != self._ballots:
+            self._ballots = ballots
+            self._moved_at = self._stalled_since(ballots, now)
 
     def watch(self, now: float, own_problem: str) -> None:
         """Look for a stall, and for anything that the ranks or the agent want clients to be told."""
@@ -143,6 +151,8 @@ class Reporter:
             untimed=bool(first.ints[control.UNTIMED]),
         )
         if urgent or vitals != before:
+            if before and vitals.step > before.step and not self.stall:
+                self._stepped_at = monotonic()
             self._vitals = vitals
             uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
         return True
