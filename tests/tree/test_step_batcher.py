@@ -120,7 +120,7 @@ async def test_gateways_whose_queries_come_in_bursts_wake_a_node_once_a_departur
     with monkeypatch.context() as patch:
         own = Mock(time=loop.time, call_at=call_at, call_soon=partial(call_at, 0))
         patch.setattr(asyncio, "get_running_loop", lambda: own)
-        run_state = SimpleNamespace(vitals=tree.Vitals(step_s=step_s), allowance=Allowance())
+        run_state = SimpleNamespace(vitals=tree.Vitals(step_s=step_s), allowance=Allowance(), gap_s=step_s)
         gateways = [Boarding(run_state, 1, Mock(), partial(send, it)) for it in range(3)]
     for gateway in gateways:
         gateway.follow(departures)
@@ -129,7 +129,7 @@ async def test_gateways_whose_queries_come_in_bursts_wake_a_node_once_a_departur
         loop.time.return_value = began + ms / 1e3
         if ms < last_ms - 2 and random.random() < 0.08:
             asked += 1
-            random.choice(gateways).add(RANKS, Mock(bill=Mock(likely_bytes=1)))
+            random.choice(gateways).add(RANKS, Mock(bill=Mock(likely_bytes=1), deadline=began + 60))
         for timer in [it for it in timers if it[0] <= loop.time()][:1]:  # So the batches come a millisecond apart.
             timers.remove(timer)
             operator.call(*timer[1])
