@@ -78,8 +78,6 @@ int usage_error(const char *format, ...);
 int malformed(void);
 bool arrive(int64_t *marks, int64_t places, int64_t place, int64_t count);
 int add_ballot_types(PyObject *module);
-PyObject *py_load_entries(PyObject *module, PyObject *args);
-PyObject *py_unload_entries(PyObject *module, PyObject *args);
 PyObject *py_arrive(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_core(PyObject *module, PyObject *unused);
 PyObject *py_set_timer(PyObject *module, PyObject *const *args, Py_ssize_t given);

@@ -53,6 +53,8 @@ class Plans:
     A series ends once its last value has stood for a step. So a solver that uses the value up goes on getting it.
     """
 
+    __slots__ = ("__dict__", "held")  # native/trials.c uses this in place.
+
     def __init__(
         self,
         comm: Communicator,

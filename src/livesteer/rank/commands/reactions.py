@@ -22,6 +22,8 @@ _UNTIMED_S = (
 
 
 class Reactions:
+    __slots__ = ("__dict__", "effects", "ignores_stop")  # native/trials.c uses these in place.
+
     def __init__(self, failures: Failures, effects: set[str]) -> None:
         self.by_effect: dict[str, Callable[[], str | None]] = {}
         self.each_series: dict[str, bool] = {}  # If so it is never owed, and a failure concerns only one series.

@@ -23,6 +23,8 @@ _WRITE_S, _READ_S = 0.25, 10.0
 
 
 class Deletions:
+    __slots__ = ("__dict__", "unwritten")  # native/step.c uses this in place.
+
     def __init__(self, comm: Communicator, lookout: Lookout | None, resumed: Progress) -> None:
         self._comm = comm
         self._lookout = lookout if comm.rank == 0 else None

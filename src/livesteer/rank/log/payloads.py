@@ -18,6 +18,8 @@ from livesteer.tracks.spill import Spill
 class Payloads:
     """`read` gives rank 0 an array of a script. `skipped` are entries that will not run, and so need none."""
 
+    __slots__ = ("__dict__", "skipped")  # native/trials.c uses this in place.
+
     def __init__(self, spill: Spill | None, comm: Communicator, read: Callable[[Blob], bytes]) -> None:
         self.skipped: frozenset[int] = frozenset()
         self.added: Container[int] = ()  # Rank 0 has these entries' arrays too, since they run out of turn.
