@@ -7,7 +7,9 @@ from contextlib import nullcontext
 import numpy as np
 import pytest
 
-from tests.races.support import restart_ranks
+import livesteer
+from livesteer import Param
+from tests.races.support import restart_ranks, steer
 from tests.support.races.end_step import Basin, basin, check_every_dt, check_same_states  # noqa: F401
 from tests.support.races.gathering import cadence_of
 
@@ -73,3 +75,48 @@ def test_writes_stop_running_ahead_while_they_reach_some_ranks_too_late_and_star
     assert in_time[0][0] == 2 and {waited for waited, _ in in_time[-3:]} == {1}
     assert {it.silt.mean() for it in world.job.ranks} == {90}
     check_every_dt(world.job)
+
+
+def test_all_ranks_compare_what_one_has_declared_at_the_step_of_a_write(basin):
+    class Declaring(Basin):
+        def _advance(self):
+            if self.rank == 2 and self.steering._boundary._count_waiting():
+                self.steering.parameters("late", gain=Param(2.0))
+            super()._advance()
+
+    world, user = basin(toy=Declaring, step_s=0.1, checkpoint_every=1000)
+    step = steer(user, "mud", "add", field="depth", value=1).step
+    world.run(0.5)
+    (taken,) = {tuple(it.taken[step + later] for later in range(-1, 3)) for it in world.job.ranks}
+    assert taken[0] == taken[2] == taken[3] == 1 < taken[1]
+    check_every_dt(world.job)
+
+
+def test_an_alarm_sees_the_steps_that_would_otherwise_end_plainly(basin):
+    class Rising(Basin):
+        def _advance(self):
+            self.silt[...] = self.step
+            super()._advance()
+
+    world, user = basin(toy=Rising, step_s=0.1, checkpoint_every=1000, lane="boundary")
+    for step in range(41, 45):
+        user.call(lambda run, it=step: run.alarm(f"high{it}", "mud", "max", {"field": "silt"}, above=it - 0.5))
+    world.run(6)
+    alarms = user.call(lambda run: run.alarms())
+    assert sorted((it.step, it.steps_missed) for it in alarms) == [(step, 0) for step in range(41, 45)]
+
+
+def test_a_plain_end_moves_the_time_on_and_ends_the_bounds():
+    steering = livesteer.attach(unsteered=True)
+    mesh = steering.mesh("mud", domain=(0, 0, 1, 1), cells=(2, 2), fields={"depth": "m"})
+    mesh.set_layout(0, (0, 0), (2, 2))
+    mesh["depth"] = lambda: np.zeros((2, 2))
+    with steering:
+        for step in range(1, 9):
+            mesh.set_bounds("depth", high=np.zeros(1))
+            plain_steps = steering._boundary.plain_steps
+            assert steering.end_step(step, step / 8, lambda: 0.5) == (0.5, frozenset())
+            assert steering.step == step and not mesh.bounds
+        timeline = steering._commands.timeline
+        assert steering._boundary.plain_steps == plain_steps + 1
+        assert (timeline.first[:2], timeline.before[:2], timeline.now[:2]) == ((1, 1 / 8), (7, 7 / 8), (8, 1.0))
