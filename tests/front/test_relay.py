@@ -21,3 +21,14 @@ async def test_a_stream_trickles_while_the_links_are_crowded_and_loses_nothing()
     is_crowded.return_value = False
     await resumed.wait()
     assert b"".join([it.args[0] for it in client.write.mock_calls]) == data
+
+
+async def test_a_read_that_gives_no_bytes_does_not_stop_a_stream():
+    """TLS gives none for a part of a record."""
+    agent = Mock(**{"is_closing.return_value": False})
+    stream = relay.Relay(Mock(bulk.Read), 1, Mock(), Mock(), Mock(), lambda: False)
+    stream._client = Mock()
+    stream._adopt(agent)
+    stream._take(b"")
+    await asyncio.sleep(0)
+    agent.resume_reading.assert_called_once()

@@ -116,8 +116,8 @@ class Relay(asyncio.Protocol):
             self._agent.resume_reading()
 
     def _write(self, size: int | None = None) -> None:
-        if data := b"".join(self._pending):
-            first = data[:size]
+        if self._pending:
+            first = (data := b"".join(self._pending))[:size]
             self._pending = [data[len(first) :]] if len(first) < len(data) else []
             self._moved += len(first)
             self._client.write(first)
