@@ -35,13 +35,10 @@ def distance(world: World, host: str, one_way_s: float = 0.05) -> Undo:
     return lambda: world.network.slow.pop(host)
 
 
-NEEDLESS_MOVE = unmet("bug 911: a client changes gateway for no gain")
-
-
 @pytest.mark.parametrize("lane", ["", "boundary"])
 @pytest.mark.parametrize("fault", [pauses, distance])
 @pytest.mark.parametrize(("part", "load"), [("station1", Site.cells), ("gateway1", Site.crowds)])
-def test_a_slow_part_is_named_left_and_returned_to(part, load, fault, lane, request):
+def test_a_slow_part_is_named_left_and_returned_to(part, load, fault, lane):
     with running(lane=lane) as site:
         calm_s, before = site.p99_s(5), load(site)
         assert before[part] and not any(site.named())
@@ -56,8 +53,6 @@ def test_a_slow_part_is_named_left_and_returned_to(part, load, fault, lane, requ
         site.world.run(25)
         assert load(site) == before and not any(site.named())
         assert max(site.moves.values(), default=0) <= 2
-        if (part, fault, lane) == ("gateway1", distance, ""):
-            request.applymarker(NEEDLESS_MOVE)  # It excuses only the checks below.
         assert site.client_moves() <= (10 if fault is pauses else 2) * (part == "gateway1")
         for path in site.paths.values() if fault is distance else ():
             assert path == sorted(set(path), reverse=True)  # It leaves once, and then only goes up its own order.
