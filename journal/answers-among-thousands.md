@@ -63,6 +63,8 @@ The changes add 118 lines of C. A table can now keep 16 bytes a patch for a plan
 | Warming the C library likewise | No gain |
 | Calling the solver's getters with no check, clock or memory of their answers | 173 against 190. That is the ceiling for reading arrays directly from C, which would need a second copy of those rules. Not built |
 | The same for bounds, with no audit | 164 against 173. It gives up a guarantee |
+| Keeping the checks, but with one function fewer for each array and for the bounds, and one record for each field | 247 against 247 |
+| That, with the wrapper of the native call and `LiveMesh.at` written into the lane | 242 against 247. It repeats their logic for 2% |
 
 We did not leave out the records of misses, which are 25 bytes each. A gateway learns from them that the object exists, and an agent already drops the copies before it sorts them.
 
