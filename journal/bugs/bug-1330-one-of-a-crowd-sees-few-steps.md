@@ -48,6 +48,6 @@ The gaps were now those of the cadence, which was 12 to 20 steps of 19 ms in `ab
 | `timers`, with a brief gap of 0.15 s | 0 | 0.21 | 43% |
 
 The last row passes the trial by refusing twice as many queries, in one run on a still busier machine. We did not keep it. What would meet both is a cheaper steered boundary.
-In `abacus-timers`, upkeep alone was 10 to 16%, since a waiting schedule has the solver bind at every step ([bug 265](bug-265-distant-schedule-keeps-looking.md)).
+In `abacus-timers`, upkeep alone was 10 to 16%, since a waiting schedule had `on_access` called at every step ([bug 265](bug-265-distant-schedule-keeps-looking.md)). That has since been changed. One more run of the trial was cut off unfinished after 330 s, on a machine at twice its cores' load.
 
 **Left, by reading.** A query of a millisecond counts as expensive once the rate is at its least, and then waits for its user's gathers to be paid for. In an overload that debt is paid at a sixth of the pace that the gateway's estimate assumes. Such a query is refused only at its deadline.
