@@ -8,11 +8,11 @@
 /* clang-format off */
 #define OWNERS(X) X(terms) X(commands) X(applier) X(ledger) X(bindings) X(reactions) X(timeline) X(plans) X(payloads) \
     X(fates) X(passed) X(done) X(targets) X(found) X(holders) X(remote) X(by_effect) X(names) X(decode) X(lap_s) \
-    X(name_of) X(astuple) X(Mesh) X(Trial) X(Receipt)
+    X(kept) X(name_of) X(astuple) X(Mesh) X(Trial) X(Receipt)
 #define ATTRIBUTES(X) X(terms, format) X(terms, commands_max) X(terms, missed) X(terms, missed_vote) X(terms, agreed) \
     X(terms, entries) X(terms, closed) X(commands, phase) X(commands, held_through) X(commands, repeated_at) \
     X(applier, is_first_attempt) X(applier, held_back) X(bindings, stale) X(reactions, effects) \
-    X(reactions, ignores_stop) X(timeline, step) X(timeline, time) X(plans, held) X(payloads, skipped)
+    X(reactions, ignores_stop) X(timeline, step) X(timeline, time) X(plans, held) X(payloads, skipped) X(fates, unwritten)
 /* clang-format on */
 #include "places.h"
 
@@ -108,25 +108,27 @@ static PyObject *count(Trials *it, PyObject *votes, int64_t frontier) {
 
 static void note_passed(Trials *it) {
     HELD effects = GET(reactions, effects);
+    HELD unwritten = GET(fates, unwritten);
     SET(reactions, ignores_stop, Py_False);
     for (Py_ssize_t left = PyObject_Size(OWNER(passed)); left > 0 && !FAILED; left--) {
         HELD trial = PySequence_GetItem(OWNER(passed), 0);
         PyObject *command = trial ? FIELD(trial, command) : NULL, *result = trial ? FIELD(trial, result) : Py_None;
         if (result == Py_None || (left == 1 && has_reaction(it, command))) break;
-        TELL(OWNER(passed), popleft), TELL(OWNER(done), popleft), TELL(LEDGER, advance);
-        HELD name = CALL(OWNER(name_of), command);
-        TELL(OWNER(names), append, name), TELL(effects, add, NAME("applied")), TELL(effects, update, FIELD(command, effects));
-        if (HAS(trial, hand_over) && !FAILED) Py_XDECREF(PyObject_CallNoArgs(FIELD(trial, hand_over)));
         if (IS(plans, held)) TELL(OWNER(plans), note_run, command, result);
-        HELD head = Py_BuildValue("NLLLNN", GET(terms, entries), LEDGER->applied, LEDGER->applied,
-                                  (long long)short_hash(LEDGER->applied_hash), GET(timeline, step), GET(timeline, time));
+        HELD name = CALL(OWNER(name_of), command);
+        long long index = LEDGER->applied + 1, hash = short_hash(hash_at(LEDGER, index));
+        HELD head = FAILED ? NULL : Py_BuildValue("NLLLNN", GET(terms, entries), index, index, hash, GET(timeline, step), GET(timeline, time));
         HELD rest = CALL(OWNER(astuple), result);
         HELD fields = FAILED ? NULL : PySequence_Concat(head, rest);
         HELD receipt = fields ? PyObject_Call(OWNER(Receipt), fields, NULL) : NULL;
         if (!receipt) break;
         Py_SETREF(FIELD(receipt, closing), PyBool_FromLong(NUMBER(commands, phase) == NUMBER(terms, closed)));
         Py_SETREF(FIELD(receipt, cost_s), Py_NewRef(FIELD(trial, cost_s)));
-        TELL(OWNER(fates), note, receipt);
+        /* No Python runs from here on, so no signal's handler can come between an entry and its receipt. */
+        TELL(OWNER(passed), popleft), TELL(OWNER(done), popleft), TELL(LEDGER, advance);
+        TELL(unwritten, append, receipt), TELL(OWNER(kept), append, receipt), TELL(OWNER(names), append, name);
+        TELL(effects, add, NAME("applied")), TELL(effects, update, FIELD(command, effects));
+        if (HAS(trial, hand_over) && !FAILED) Py_XDECREF(PyObject_CallNoArgs(FIELD(trial, hand_over)));
     }
 }
 

@@ -187,7 +187,8 @@ class Boundary(_native.Walk):
 
     def abandon_step(self) -> None:
         """When `end_step` raises. The solver may go on or take a checkpoint, so no write may stay on some ranks."""
-        self.situation.is_chosen = False
+        self.situation.is_chosen = self._commands.applying = False
+        self._bindings.holding = 0  # An interrupt may have come as a `with` block ended.
         self._commands.take_back()
 
     def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:

@@ -204,8 +204,8 @@ class Applier:
             return not self._sets_plain_values(command)
         return command.checked or self._is_in_doubt(command)
 
-    def try_out(self, command: Command) -> Trial:
-        """Do as much of a command as can be taken back. It calls no collective."""
+    def try_out(self, command: Command, originals: Originals | None = None) -> Trial:
+        """Do as much of a command as can be taken back, keeping the `originals`. It calls no collective."""
         bindings = self._bindings
         if bindings.stale:
             self._update_objects(command, rules_of(command.format))
@@ -231,7 +231,7 @@ class Applier:
                 return Trial(command, finding)
             if is_write != isinstance(target, Fielded) or (isinstance(target, Fielded) and target.has_remote):
                 return Trial(command)
-        result = self._handle(command, (), staged, {}, False, originals := Originals())
+        result = self._handle(command, (), staged, {}, False, originals := originals or Originals())
         bindings.end_bounds()
         return Trial(command, None if result.fate == "failed" else result, originals)
 

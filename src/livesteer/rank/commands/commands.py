@@ -209,7 +209,8 @@ class Commands:
         self.tentative = Tentative(
             self._applier, self.failures, self._outcomes.lap_s, COMMANDS_MAX, commands=self, ledger=self.ledger,
             reactions=self._reactions, by_effect=self._reactions.by_effect, timeline=self.timeline, plans=self._plans,
-            bindings=bindings, payloads=self.payloads, fates=self._fates, names=self._names,
+            bindings=bindings, payloads=self.payloads, fates=self._fates, kept=self._fates.kept[ENTRIES],
+            names=self._names,
         )  # fmt: skip
         self.payloads.skipped = frozenset(script.skipped)
         self.payloads.added = script.out_of_turn.keys()
@@ -387,8 +388,8 @@ class Commands:
     def run_tentatively(self, commands: list[Command], is_harmless: Callable[[], bool] | None = None) -> list[float]:
         """Returns this rank's votes, for `tentative.count`."""
         was_applying, self.applying = self.applying, True
-        self._outcomes.start_timing()
         try:
+            self._outcomes.start_timing()
             # Actions come first, and this rank's time may show that one is due.
             may_run = was_applying or not (self._schedules.waiting and self._due_actions())
             return _native.without_traps(self.tentative.run, (commands, self.ledger.applied, may_run, is_harmless))
@@ -664,9 +665,16 @@ class Commands:
         self.changes += 1
         self.timeline.forget_least()
         self._applier.doubt_bindings()
+        # Only entries that have passed their vote are applied in a way that any interrupt leaves whole.
+        is_fragile = not self.has_passed_up_to(last) or self._schedules.waiting or self._repeats.steps
         self.applying = True
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
+        except (KeyboardInterrupt, SystemExit):  # One that a handler raises is held, and doesn't come here.
+            if is_fragile:
+                why = f"a batch of commands broke off at step {self.step}, so resume from a checkpoint"
+                self._outcomes.diverged = self._outcomes.diverged or why
+            raise
         finally:
             self.applying = self.verdicts.more_follow = False
             self._acting = 0

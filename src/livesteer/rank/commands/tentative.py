@@ -106,7 +106,8 @@ class Tentative(Trials):
             if not (command.builtin or command.queued):  # A handler's check may communicate.
                 self._applier.try_out(command)
             return STOPPED
-        self._done.append(trial := self._applier.try_out(command))
+        self._done.append(Trial(command, None, originals := Originals()))  # An interrupt must find what to take back.
+        self._done[-1] = trial = self._applier.try_out(command, originals)
         trial.cost_s = self._lap_s()
         if trial.originals:
             self.has_written = True
@@ -135,9 +136,10 @@ class Tentative(Trials):
         """True if anything had been written."""
         has_written, self._applier.held_back = False, None
         while len(self._done) > kept:
-            if originals := self._done.pop().originals:
+            if originals := self._done[-1].originals:
                 has_written = True
                 self.put_back(originals)
+            self._done.pop()
         return has_written
 
     def put_back(self, originals: Originals) -> None:

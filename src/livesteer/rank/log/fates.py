@@ -31,20 +31,22 @@ def read_vote(vote: float) -> tuple[Fate, int]:
 class Fates:
     """`known` are a checkpoint's outcomes, which later checkpoints pass on."""
 
+    __slots__ = ("__dict__", "unwritten")  # native/trials.c adds to this, and to `kept`.
+
     def __init__(self, rings: ReceiptRings | None, known: list[Outcome]) -> None:
         self.unwritten: list[Receipt] = []  # These receipts wait for the model time.
         self._rings = rings
-        self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
+        self.kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
         # All of this attempt's revisions are kept, since nothing limits how many the log may lack.
         self._revisions: list[Receipt] = []
         self.on_overwritten: Callable[[Outcome], None] = lambda _: None  # It is given those of `watch`.
         self._watched: list[tuple[int, Receipt]] = []  # A heap, by number.
         for outcome in known:
-            self._kept[ACTIONS if outcome.action else ENTRIES].append(outcome)
+            self.kept[ACTIONS if outcome.action else ENTRIES].append(outcome)
 
     def note(self, receipt: Receipt) -> None:
         self.unwritten.append(receipt)
-        (self._revisions if receipt.revises else self._kept[receipt.series]).append(receipt)
+        (self._revisions if receipt.revises else self.kept[receipt.series]).append(receipt)
 
     def watch(self, receipt: Receipt) -> None:
         """This one of the actions' series changes a saved outcome. No gateway would miss it if it were lost."""
@@ -52,18 +54,18 @@ class Fates:
 
     def write(self, time: float | None) -> None:
         """Let the agent read the receipts that are new."""
-        receipts, self.unwritten = self.unwritten, []
-        for receipt in receipts:
+        for receipt in self.unwritten:
             if receipt.time is None:
                 receipt.time = time
         if self._rings:
-            self._rings.write(receipts)
+            self._rings.write(self.unwritten)
             while self._watched and self._watched[0][0] <= self._rings.newest[ACTIONS] - KEPT[ACTIONS]:
                 self.on_overwritten(shared(heappop(self._watched)[1]))
+        self.unwritten = []  # This comes last, so that an interrupt loses none.
 
     def outcomes(self) -> list[Outcome]:
         """The newest, as all ranks know them: revisions, then of actions, then of entries."""
-        return [shared(it) for it in (*self._revisions, *self._kept[ACTIONS], *self._kept[ENTRIES])]
+        return [shared(it) for it in (*self._revisions, *self.kept[ACTIONS], *self.kept[ENTRIES])]
 
 
 def shared(it: Receipt | Outcome) -> Outcome:
