@@ -47,14 +47,16 @@ from livesteer.tree.fanout import send_up
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
 from livesteer.wire.codec import LARGE_BYTES
-from livesteer.wire.link import Link
+from livesteer.wire.link import Link, frame
 from livesteer.wire.receipts import Rewind
 
 _SURVEY_S_MIN, _SURVEY_S_MAX = 1.0, 16.0  # A solver starts its threads early, so cores are surveyed ever more rarely.
+_SHARED_SURVEY_S_MAX = 64.0  # An agent that is late to find a spare core is only charged too much.
 _NOTE_S = 0.05  # On a spare core, batches are charged for this often, or at the next look at the ranks.
 _SLOW_THREADS = 4
 _WRITE_BYTES = 512 << 10  # So many take many packets anyway.
 _TICK_S_MIN = 0.2
+_REST_SILENCES = 5
 _EARLY_TICK_S = 0.25  # While the fast path sends, a boundary that needs Python anyway takes a tick that is this near.
 _STALLED_TICK_S = 0.1  # Ranks that go on again may have nothing to ring for. Where steps are long, it is half of one.
 logger = logging.getLogger(__name__)
@@ -80,6 +82,8 @@ class Agent:
         self._offered = tree.Offers([])
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
         self._rides_from = math.inf  # So does a beat after this.
+        self._rests_until = math.inf  # So does a knock after this. It is infinite until the first since the last tick.
+        self._knock_answer = b""
         self._noted_at = -math.inf
         self._unnoted = False
         self._survey_at = 0.0
@@ -123,6 +127,7 @@ class Agent:
             timings=self._reporter.timings,
             move_cost_s=self._move_cost_s,
             before_beat=self._before_beat,
+            answer_knock=self._answer_knock,
         )
         cluster.followers.append(self._follow_move)
         self._loop.add_reader(self.folder.doorbell, self._fast_path.hear, self.folder.doorbell)
@@ -251,6 +256,18 @@ class Agent:
         else:
             self._reporter.note_progress(now)
 
+    def _answer_knock(self, now: float) -> bytes:
+        """Another node reports the steps. While nothing else happens, ticks are rare and need no timer."""
+        if now >= self._rests_until or not self._reporter.is_uneventful(now):
+            self._tick()
+        if self._rests_until == math.inf:
+            self._knock_answer = bytes(frame(self._reporter.timings(tree.KNOCKED)))
+            self._rests_until = now + _REST_SILENCES * self.cluster.silence_s
+            if not self._reporter.stall:
+                self._timer.cancel()
+                self._timer = self._loop.call_at(self._rests_until + self.cluster.silence_s, self._tick)
+        return self._knock_answer
+
     def _note_death(self) -> None:
         if self._reporter.stall:
             self._tick()
@@ -263,6 +280,7 @@ class Agent:
         longest_s = min(2 * step_s, 2.5 * cluster.silence_s) if is_rung else min(step_s, 1.5 * cluster.silence_s)
         wait_s = max(longest_s, cluster.silence_s)
         self._ticks_from = now + max(cluster.silence_s - 2 * step_s, _TICK_S_MIN)
+        self._rests_until = math.inf
         self._rides_from = now + wait_s - 2 * cluster.heartbeat_s  # Beats that are answered are so far apart.
         try:
             self._survey()
@@ -283,9 +301,10 @@ class Agent:
             with contextlib.suppress(OSError):
                 self._rebuild_folder()
         if is_due := now >= self._survey_at or not frames.readers:
-            is_rare = self._survey_s == _SURVEY_S_MAX
-            self._survey_at = Chime(now).next_at(now + 1, _SURVEY_S_MAX) if is_rare else now + self._survey_s
-            self._survey_s = min(2 * self._survey_s, _SURVEY_S_MAX)
+            longest_s = _SHARED_SURVEY_S_MAX if self.meter.shared and frames.readers else _SURVEY_S_MAX
+            is_rare = self._survey_s >= longest_s
+            self._survey_at = Chime(now).next_at(now + 1, longest_s) if is_rare else now + self._survey_s
+            self._survey_s = min(2 * self._survey_s, longest_s)
             frames.scan()
             if frames.readers and not self.meter.free:
                 self.meter.place(frames.readers)

@@ -59,13 +59,23 @@ class Reporter:
             self._ballots = ballots
             self._moved_at = self._stalled_since(ballots, now)
 
+    def is_uneventful(self, now: float) -> bool:
+        """A glance, for when another node reports the steps. False if `watch` may find anything else."""
+        frames = self._frames
+        if self.stall or self._problem or not frames.readers or frames.most(control.TROUBLED):
+            return False
+        if frames.most(control.ENDED) or abs(self._slowest_work_s() - self._work_s) > self._work_s / 8:
+            return False
+        self.note_progress(now)
+        return self._moved_at == now or now <= self.stalls_at
+
     def watch(self, now: float, own_problem: str) -> None:
         """Look for a stall, and for anything that the ranks or the agent want clients to be told."""
         frames = self._frames
         ballots = frames.least(control.BALLOTS)
         ended = frames.least(control.ENDED)
         self._problem = "; ".join(filter(None, [frames.problem(), own_problem]))
-        self._work_s = 0.0 if ended else max([it.floats[control.WORK_S] for it in frames.readers], default=0.0)
+        self._work_s = 0.0 if ended else self._slowest_work_s()
         self.deaths.follow(frames.attempt, frames.readers)
         if not frames.readers or ballots != self._ballots or ended:
             self._ballots = ballots
@@ -156,6 +166,9 @@ class Reporter:
             self._vitals = vitals
             uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
         return True
+
+    def _slowest_work_s(self) -> float:
+        return max([it.floats[control.WORK_S] for it in self._frames.readers], default=0.0)
 
     def _troubles(self) -> tuple[object, ...]:
         return self.stall, self._stalled_minutes, self._problem, self._dead

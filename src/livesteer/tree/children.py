@@ -17,11 +17,12 @@ from msgspec.structs import replace
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue, newest
 from livesteer.model.cluster import Cluster
+from livesteer.model.lags import SLOW_S
 from livesteer.model.release import OURS, Release, refusal
-from livesteer.tree.delays import Loss, Rate, Stamper
+from livesteer.tree.delays import IDLE, Loss, Rate, Stamper
 from livesteer.tree.pulse import DROP_AFTER_SILENCES, Pulse
 from livesteer.wire import codec, secure, stripes, tree
-from livesteer.wire.link import MESSAGE_BYTES_MAX, Link, frame
+from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 
 SUMMARIES_KEPT = 4
 _GREETING_S = 10.0
@@ -32,7 +33,6 @@ _NEWEST = attrgetter("newest")
 _SERIAL = attrgetter("serial")
 _OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged", "vitals.safe", "vitals.revised")
 _OF_HEARD = attrgetter("applied", "ended", "shared", "allowance.period")
-_IDLE = bytes(frame(tree.Idle()))
 _upward = codec.decoder(tree.Upward)
 logger = logging.getLogger(__name__)
 
@@ -284,7 +284,9 @@ class Children:
         link.on_message = partial(self._receive, child)
         link.on_close = lambda _: self._lose(child)
         # Its lag takes seconds to show, and an agent that has left for one pause must not come back for the next.
-        holdup_s = self._pulse.holdup_s(self._cluster.silence_s) if child.is_agent else 0.0
+        holdup_s = self._pulse.holdup_s(self._cluster.silence_s)
+        if not child.is_agent or holdup_s > self._cluster.silence_s:  # A freeze is seldom followed by another.
+            holdup_s = 0.0
         orphaned = self._orphaned() or self._was_orphaned  # Other stations' agents have not all heard of the return.
         link.send(tree.Beat(orphaned=orphaned, lag_s=max(self._onward_s(), holdup_s), release=OURS))
         if self._cluster.layout.version:
@@ -404,6 +406,8 @@ class Children:
             self._orphaned_at = now
         queued_s = median_low([it.stamper.queued_s for it in self.current if not it.silent] or [0.0])
         self.queued_s = queued_s - self._pulse.holdup_s(cluster.silence_s)
+        # All nodes are at the same step, so one that reports each is enough. The others are only knocked on.
+        reporter = next((it for it in self.current if it.heard), None)
         for child in list(self.by_name.values()):
             silence_s = self._silence_s(child)
             if silence_s > cluster.silence_s * DROP_AFTER_SILENCES:
@@ -413,12 +417,12 @@ class Children:
                 self._owner.roster_changed(child)
             if self._was_orphaned and not orphaned:
                 child.link.send(tree.Beat())
-            self._beat(child, now, silence_s, orphaned)
+            self._beat(child, now, silence_s, orphaned, reporter not in (None, child))
         for link, since in list(self._strangers.items()):
             if self._pulse.silence_s(since) > _GREETING_S or len(self._strangers) > _STRANGERS_MAX:
                 link.close()
 
-    def _beat(self, child: Child, now: float, silence_s: float, orphaned: bool) -> None:
+    def _beat(self, child: Child, now: float, silence_s: float, orphaned: bool, may_knock: bool) -> None:
         """Write to a child at every heartbeat. An agent is woken, and asked to speak, only at every other."""
         link, heartbeat_s = child.link, self._cluster.heartbeat_s
         # A child acts on the second such beat, so the first goes before silence runs out.
@@ -426,12 +430,16 @@ class Children:
         unsent_s, overdue_s = now - link.sent_at, 1.75 * heartbeat_s
         if unsent_s < heartbeat_s * 0.9 and not (unheard if child.is_agent else silence_s > overdue_s):
             return
-        can_wait = max(silence_s + child.stamper.trip.value, unsent_s) < overdue_s and link.sent_at > child.idled_at
-        if child.is_agent and can_wait and not (orphaned or unheard):
-            link.send_bytes(_IDLE)
-            child.idled_at = link.sent_at
-        else:
+        trip_s = child.stamper.trip.value
+        if not child.is_agent or orphaned or unheard:
             link.send(tree.Beat(unheard, orphaned))
+        elif max(silence_s + trip_s, unsent_s) < overdue_s and link.sent_at > child.idled_at:
+            link.send_bytes(IDLE)
+            child.idled_at = link.sent_at
+        elif may_knock and not link.posted_bytes and trip_s + self._onward_s() < SLOW_S / 2:
+            child.stamper.knock(now)
+        else:
+            link.send(tree.Beat())
 
 
 def _keep_latest(found: dict[str, tree.Member], members: list[tree.Member]) -> None:

@@ -18,8 +18,9 @@ from contextlib import suppress
 
 from livesteer.model.release import Release
 from livesteer.wire import tree
-from livesteer.wire.link import Link
+from livesteer.wire.link import Link, frame
 
+IDLE, KNOCK = bytes(frame(tree.Idle())), bytes(frame(tree.Knock()))
 STAMP_S = 0.15
 _SPAN_S, _SPANS = 0.7, 4
 SETTLED_S = _SPAN_S * _SPANS
@@ -139,6 +140,7 @@ class Stamper:
         self.loss = Loss(link)
         self._rate: Rate | None = None
         self._answered_at = link.heard_at
+        self._knocked_at: float | None = None  # The first knock that has had no answer left then.
         link.rider = self._stamp
         link.rider_at = link.heard_at + STAMP_S
 
@@ -150,11 +152,20 @@ class Stamper:
         self.loss, self._rate = loss, rate
         self.trip = Lasting(self._hidden_s(self._link.heard_at))
 
+    def knock(self, now: float) -> None:
+        self._link.send_bytes(KNOCK)
+        if self._knocked_at is None:
+            self._knocked_at = now
+
     def take(self, timings: tree.Timings) -> None:
         now = self._answered_at = self._link.heard_at
         if self._rate and timings.ballast:
             self._rate.end_test(now, now - timings.stamp, self._traffic_bytes)
-        self._add_trip(now, now - timings.stamp)
+        if timings.stamp != tree.KNOCKED:
+            self._add_trip(now, now - timings.stamp)
+        elif self._knocked_at is not None:
+            self._add_trip(now, now - self._knocked_at)
+            self._knocked_at = None
         self.work.add(now, timings.work_s)
         self.cell, self.ranks = timings.cell or self.cell, timings.ranks
 

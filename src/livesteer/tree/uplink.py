@@ -18,7 +18,7 @@ from livesteer.model.release import Release, refusal
 from livesteer.tree import delays, topology
 from livesteer.tree.pulse import DROP_AFTER_SILENCES
 from livesteer.wire import codec, secure, stripes, tree
-from livesteer.wire.link import Link, dial, frame
+from livesteer.wire.link import Link, dial
 from livesteer.wire.tasks import keep_running
 from livesteer.wire.tls import Tls
 
@@ -27,7 +27,6 @@ _COMPARE_S_MIN, _COMPARE_S_MAX = 0.5, 300.0  # between looks for a quicker paren
 _SPREAD_S = 0.5  # over which a cell's agents begin to look
 _LIFE_S_MIN = 0.1  # a link that ends sooner may do so every time, so the next waits for the rest of this
 _PATIENCE_MAX, _CALM_S = 8, 5.0
-_IDLE_BYTES = len(frame(tree.Idle()))
 _downward = codec.decoder(tree.Downward)
 logger = logging.getLogger(__name__)
 
@@ -60,8 +59,9 @@ class Uplink:
         timings: Callable[[float], tree.Timings] = tree.Timings,
         move_cost_s: Callable[[], float] = float,
         before_beat: Callable[[], None] = lambda: None,
+        answer_knock: Callable[[float], bytes] = lambda now: b"",
     ) -> None:
-        self._before_beat = before_beat
+        self._before_beat, self._answer_knock = before_beat, answer_knock
         self.lag_s = 0.0
         self._move_cost_s = move_cost_s
         self._timings = timings
@@ -181,16 +181,16 @@ class Uplink:
         link.received_messages -= 1  # It rode with another.
         delays.answer(link, stamp, self._timings)
         slow_s = max(lags.SLOW_S, self._cluster.heartbeat_s / 5)  # In a crowd on one machine, every parent lags.
-        slow_s = max(slow_s, self._move_cost_s() / 4)
-        was_slow = self.lag_s > slow_s
-        self.lag_s = stamp.link_s + stamp.lag_s
+        before_s, self.lag_s = self.lag_s, stamp.link_s + stamp.lag_s
+        if self.lag_s > slow_s:
+            slow_s = max(slow_s, self._move_cost_s() / 4)
         self._parent_admits = stamp.lag_s > self.lag_s / 4
         if now > self._compare_at + 2 * _COMPARE_S_MAX:
             self._compare_s = _COMPARE_S_MIN
             self._home_s = _HOME_RETRY_S
         if self.lag_s <= slow_s or len(self._addresses) == 1 or self._compare_due:
             return
-        if not was_slow:
+        if before_s <= slow_s:
             wait_s = delays.SKEW_S + _SPREAD_S * zlib.crc32(self._name.encode()) / 2**32
             self._compare_at = max(self._compare_at, now + wait_s)
         elif now >= self._compare_at:
@@ -307,26 +307,47 @@ class Uplink:
 
     def _receive(self, link: Link, message: Any) -> None:
         kind, now, heartbeat_s = type(message), link.heard_at, self._cluster.heartbeat_s
+        if kind is tree.Idle:
+            return self._take_idle(link)
+        if kind is tree.Knock:
+            return self._take_knock(link)
         was_silent, self.is_silent, self._in_doubt = self.is_silent, False, False
         if kind is tree.Beat:
             self._take_beat(message, now)
         elif kind is tree.Stamp:
             self._take_stamp(link, message, now)
-        elif kind is tree.Idle:
-            if isinstance(link.transport, Tls):
-                link.transport.sleep_through(_IDLE_BYTES)
         elif kind is tree.Moved:
             self._cluster.adopt(message.topology)
         else:
             self._on_message(link, message)
-        if (was_silent or self._due_at - now < heartbeat_s * 2.25) and self._watch and not link.closed:
-            self._watch.cancel()
-            self._check(link, now)
+        if was_silent or self._due_at - now < heartbeat_s * 2.25:
+            self._listen_anew(link)
         # Speaking unasked, beside other traffic, saves the wake for the parent's question.
-        if kind is not tree.Idle and now - link.sent_at > heartbeat_s * (0.5 if kind is tree.Beat else 1.5):
+        if now - link.sent_at > heartbeat_s * (0.5 if kind is tree.Beat else 1.5):
             self._before_beat()
             if link.sent_at < now:
                 link.send(tree.Beat())
+
+    def _take_idle(self, link: Link) -> None:
+        """On a sealed link, later ones are read only with what follows them. `_check` counts them all the same."""
+        if self._in_doubt:
+            self._listen_anew(link)
+        if not link.shortcuts:
+            link.shortcuts = {delays.IDLE: self._take_idle, delays.KNOCK: self._take_knock}
+            if isinstance(link.transport, Tls):
+                link.transport.sleep_through(len(delays.IDLE))
+
+    def _take_knock(self, link: Link) -> None:
+        """It stands for a plain Beat, and a Stamp with no lag."""
+        self.lag_s, self._unheard_at, self._orphaned, self._unheard = 0.0, None, False, False
+        self._listen_anew(link)
+        link.send_bytes(self._answer_knock(link.heard_at))
+
+    def _listen_anew(self, link: Link) -> None:
+        self.is_silent = self._in_doubt = False
+        if self._watch and not link.closed:
+            self._watch.cancel()
+            self._check(link, link.heard_at)
 
     def _take_beat(self, beat: tree.Beat, now: float) -> None:
         """Beats that piled up while this process was busy say "unheard" too, but they all arrive at once."""

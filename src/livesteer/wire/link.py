@@ -34,6 +34,7 @@ STRIPED = 0xFFFF_FFFF  # In place of a length, this says that the message comes 
 _STRIPED_BYTES_MIN = 64 << 10
 _READ_BYTES = 128 << 10
 _LARGE_BYTES = 16 << 10
+_SHORTCUT_BYTES = 16
 _APART_BYTES_MIN = codec.LARGE_BYTES
 _GAP_BYTES = os.urandom(16)  # This marker is never sent, so no data can imitate it.
 _BUFFERS = frozenset((np.ndarray, memoryview, bytes))
@@ -149,6 +150,8 @@ class Link(asyncio.BufferedProtocol):
         self.posted_bytes = 0
         self.rider: Callable[[float], Any]  # It makes a message that leads the first write from `rider_at` on.
         self.rider_at = math.inf
+        # A frame that comes alone and is listed here is not decoded, which would cost a cold process most of its wake.
+        self.shortcuts: dict[bytes, Callable[[Link], None]] = {}
         self._posted: list[Any] = []
         self._loop = asyncio.get_running_loop()
         self.heard_at = self.sent_at = self._loop.time()
@@ -203,6 +206,8 @@ class Link(asyncio.BufferedProtocol):
         self.heard_at = self._loop.time()
         end = len(data)
         self.received_bytes += end
+        if end < _SHORTCUT_BYTES and not self._held and (take := self.shortcuts.get(bytes(data))):
+            return take(self)
         if self._held:
             self._chunks.append(data)
             self._held = end = self._held + end
@@ -298,8 +303,8 @@ class Link(asyncio.BufferedProtocol):
         self.posted_bytes += len(data)
         self.sent_messages += 1
 
-    def send_bytes(self, data: bytes) -> None:
-        """For a caller that frames its own messages, and has led them with `take_posted`."""
+    def send_bytes(self, data: bytes | bytearray) -> None:
+        """For a caller that frames its own messages. They pass what is posted, unless it has called `take_posted`."""
         if self._can_send():
             self.sent_at = self._loop.time()
             self.sent_bytes += len(data)

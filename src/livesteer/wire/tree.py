@@ -82,6 +82,16 @@ class Idle(Message):
     """
 
 
+class Knock(Message):
+    """Takes the place of a Beat and its Stamp, where an agent has no lag to hear of and another reports the steps.
+
+    It is answered at once by Timings whose stamp is KNOCKED, so neither need be encoded or decoded anew.
+    """
+
+
+KNOCKED = -1.0
+
+
 class Stamp(Message):
     """From a parent. It and its answer only ride other writes, as `tree.delays` describes."""
 
@@ -560,6 +570,7 @@ Upward = (
 Downward = (
     Beat
     | Idle
+    | Knock
     | Stamp
     | Batch
     | Repeat
