@@ -251,6 +251,7 @@ class Agent:
 
     def _before_beat(self) -> None:
         """A tick's report takes the beat's place."""
+        self._reporter.tells_steps = True
         if (now := self._loop.time()) >= self._rides_from:
             self._tick()
         else:
@@ -258,6 +259,7 @@ class Agent:
 
     def _answer_knock(self, now: float) -> bytes:
         """Another node reports the steps. While nothing else happens, ticks are rare and need no timer."""
+        self._reporter.tells_steps = False
         if now >= self._rests_until or not self._reporter.is_uneventful(now):
             self._tick()
         if self._rests_until == math.inf:

@@ -27,6 +27,7 @@ class Reporter:
         self.deaths = Deaths()
         self._dead: tuple[tree.Death, ...] = ()
         self.bulk_address = self.stall = ""
+        self.tells_steps = True  # It is False while the gateways have the steps from another node.
         self.reported = 0  # The newest frame that has been reported has this serial.
         self._node = node
         self._frames = frames
@@ -161,7 +162,7 @@ class Reporter:
             untimed=bool(first.ints[control.UNTIMED]),
         )
         if urgent or vitals != before:
-            if before and vitals.step > before.step and not self.stall:
+            if before and vitals.step > before.step and self.tells_steps and not self.stall:
                 self._stepped_at = monotonic()
             self._vitals = vitals
             uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
