@@ -8,6 +8,7 @@ import socket
 from collections.abc import Callable
 from functools import partial
 
+from livesteer.front.pace import Pace
 from livesteer.front.relay import Relay
 from livesteer.gateway import Caller, Gateway
 from livesteer.model.errors import BadRequest, Overloaded, Unauthorized
@@ -27,6 +28,7 @@ class BulkFront:
         self._streams_max = min(STREAMS_MAX, files_max // 2 // _FILES_PER_STREAM) if files_max > 0 else STREAMS_MAX
         self._threads = StreamThreads(self._streams_max)
         self._relays: set[Relay] = set()
+        self._pace = Pace(lambda: gateway.queries.is_crowded())
 
     def accept(self) -> asyncio.Protocol:
         return OpeningReader(self._threads, self._work)
@@ -59,7 +61,7 @@ class BulkFront:
             raise Overloaded("this gateway carries as many gathers' streams as it can", 0.5)
         cluster = self._gateway.cluster
         dial = partial(secure.connect, secure.tree_keys(cluster), self._gateway.gathers.address_of(request.node))
-        relay = Relay(request, len(cluster.nodes), dial, self._threads, self._ended, self._gateway.queries.is_crowded)
+        relay = Relay(request, len(cluster.nodes), dial, self._threads, self._ended, self._pace)
         self._relays.add(relay)
         return relay
 

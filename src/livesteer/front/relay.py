@@ -4,8 +4,7 @@ If both are on this machine, a thread splices the sockets and the bytes never en
 the loop does all of it: TLS goes a record at a time, and threads that took turns at that spent most of their time
 passing the interpreter's lock. The loop takes one read of a stream in each pass, so that queries go in between.
 
-On a full link, streams would take their share from the nodes' answers, which then come too late to be of use. So while
-answers queue, a stream goes on at a trickle, by which its client knows that it lives.
+While `pace` holds a stream back, it goes on at a trickle, by which its client knows that it lives.
 """
 
 from __future__ import annotations
@@ -17,6 +16,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, cast
 
+from livesteer.front.pace import Pace
 from livesteer.model.errors import Overloaded, Unavailable
 from livesteer.wire import bulk, link, resending
 from livesteer.wire.bulk_port import StreamThreads, answer_and_close, lower_priority
@@ -38,10 +38,10 @@ class Relay(asyncio.Protocol):
         dial: Callable[[Callable[[], Any]], Awaitable[Any]],
         threads: StreamThreads,
         done: Callable[[Relay, int], None],
-        is_crowded: Callable[[], bool],
+        pace: Pace,
     ) -> None:
         self.request, self._dial, self._threads, self._done = request, dial, threads, done
-        self._nodes, self._is_crowded = nodes, is_crowded
+        self._nodes, self._pace = nodes, pace
         self._trickle_at = 0.0
         self._loop = asyncio.get_running_loop()
         self._agent: asyncio.Transport | None = None
@@ -105,7 +105,7 @@ class Relay(asyncio.Protocol):
         self._pending.append(data)
 
     def _pass_on(self) -> None:
-        if not self._is_crowded():
+        if self._pace.allows(sum(map(len, self._pending))):
             self._write()
         elif (now := self._loop.time()) >= self._trickle_at:
             self._trickle_at = now + _TRICKLE_S
