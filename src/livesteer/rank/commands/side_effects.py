@@ -14,9 +14,10 @@ import numpy as np
 
 from livesteer.budget import clock
 from livesteer.budget.sensor import QUICK_S_MAX
+from livesteer.commands.swept import Swept
 from livesteer.model.errors import UsageError
 from livesteer.rank.bindings.storage import is_writable
-from livesteer.rank.commands.undo import Copies, Originals, copy_cells, have_changed, whole_rows
+from livesteer.rank.commands.undo import Copies, Originals, copy_cells, differs, whole_rows
 from livesteer.rank.objects.objects import Fielded
 
 
@@ -68,6 +69,13 @@ def _fields_beside(owner: Fielded, written: str) -> Iterator[tuple[str, bool]]:
             yield name, field.ghosts == own.ghosts and dtypes[name] == dtypes[written]
         elif owner.spec.traits.boxes:
             yield name, False
+
+
+def have_changed(storage: Any, copies: Copies) -> bool:
+    for block, cells in copies:
+        if block.differs(storage, cells) if type(block) is Swept else differs(block.read(storage), cells):
+            return True
+    return False
 
 
 def restore_cells(storage: Any, copies: Copies) -> None:

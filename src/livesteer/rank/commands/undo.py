@@ -72,6 +72,7 @@ class _Table(Struct):
 
 class Overwritten(Struct):
     field: _Field
+    table: _Table
     rows: np.ndarray
     before: Copies
     nbytes: int
@@ -111,13 +112,13 @@ class Originals:
     ) -> None:
         """Only the `blocks` of these rows, if there are any. With no rows, it is the whole field."""
         if (field := _Field(owner, name, id(owner.table))) not in self._whole:
-            self._tables[field] = _Table(owner.table, owner.columns(), owner.tables_set)
+            self._tables[field] = table = _Table(owner.table, owner.columns(), owner.tables_set)
             if rows is None:
                 rows = _row_numbers(values, None)
                 self._whole.add(field)
             before = copy_cells(values, whole_rows(values, rows) if blocks is None else blocks)
             nbytes = sum([cells.nbytes for _, cells in before])
-            self._add(Overwritten(field, rows, before, nbytes, blocks is not None), values)
+            self._add(Overwritten(field, table, rows, before, nbytes, blocks is not None), values)
 
     def keep_value(self, owner: Parameters, name: str, copied: bool = False) -> None:
         saved = owner.saved()
@@ -148,18 +149,6 @@ class Originals:
     def stand(self) -> bool:
         """Whether the cells are all still where they were."""
         return all(map(self._stands, self._tables))
-
-    def present_values(self, owner: Fielded, name: str) -> Any:
-        """The field's array, for reading what was written. None if that is no longer where it was."""
-        if owner.is_deleted:
-            return None
-        for field, table in self._tables.items():
-            if field.owner is owner and field.name == name and not table.is_in_force(owner):
-                return None
-        try:
-            return owner.array(name)
-        except UsageError:
-            return None
 
     def prepare(self) -> bool:
         """Whatever is likely to fail, so that all ranks may know of it before any has put a value back."""
@@ -220,13 +209,6 @@ class Originals:
 
 def copy_cells(storage: Any, blocks: Sequence[Block]) -> Copies:
     return [(it, it.read(storage) if it.is_copied(storage) else it.read(storage).copy()) for it in blocks]
-
-
-def have_changed(storage: Any, copies: Copies) -> bool:
-    for block, cells in copies:
-        if block.differs(storage, cells) if type(block) is Swept else differs(block.read(storage), cells):
-            return True
-    return False
 
 
 def differs(now: np.ndarray, before: np.ndarray) -> bool:

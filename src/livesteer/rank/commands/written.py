@@ -12,9 +12,10 @@ from __future__ import annotations
 from functools import partial
 from typing import Any
 
+from livesteer.model.errors import UsageError
 from livesteer.rank.bindings.binding import Bindings, Finish
-from livesteer.rank.commands.side_effects import restore_cells
-from livesteer.rank.commands.undo import Copies, Originals, Overwritten, copy_cells, differs, have_changed
+from livesteer.rank.commands.side_effects import have_changed, restore_cells
+from livesteer.rank.commands.undo import Copies, Originals, Overwritten, copy_cells, differs
 from livesteer.rank.objects.objects import Fielded
 
 
@@ -41,14 +42,15 @@ def guard(bindings: Bindings, originals: Originals) -> None:
 
 def _watch(bindings: Bindings, owner: Fielded, field: str, originals: Originals) -> Finish:
     """Before the hook. What it returns learns whether the hook has refilled the field, unless a regrid has moved it."""
-    values, written = originals.present_values(owner, field), []
-    for write in originals.writes if values is not None else ():
-        if write.field[:2] == (owner, field) and _has_rows(values, write):
+    writes, written = [it for it in originals.writes if it.field[:2] == (owner, field)], []
+    values = _present_values(owner, field, writes)
+    for write in writes if values is not None else ():
+        if _has_rows(values, write):
             written.append((write, copy_cells(values, [block for block, _ in write.before])))
 
     def finish() -> None:
         del bindings.held[owner, field]
-        if not written or (values := originals.present_values(owner, field)) is None:
+        if not written or (values := _present_values(owner, field, writes)) is None:
             return
         is_undone = False
         for write, copies in written:
@@ -77,6 +79,16 @@ def _hold(owner: Fielded, field: str) -> Finish:
             kept.put_back_cells()
 
     return finish
+
+
+def _present_values(owner: Fielded, field: str, writes: list[Overwritten]) -> Any:
+    """None if the written cells are no longer where they were."""
+    if owner.is_deleted or not all([it.table.is_in_force(owner) for it in writes]):
+        return None
+    try:
+        return owner.array(field)
+    except UsageError:
+        return None
 
 
 def _has_rows(values: Any, write: Overwritten) -> bool:
