@@ -173,10 +173,13 @@ def test_commands_that_have_applied_do_not_use_up_a_dead_runs_allowance(boot):
     for it in loops:
         it.cancel()
     world.run(0.5)
+    gateway = world.roles["gateway0"]
+    world.until(lambda: gateway.run_state.applied == gateway.log.head, "the last command has not applied", 1)
+    logged = gateway.log.head  # A client may still have one to send again, which the dead run will take.
     world.job.kill()
     world.run(3)
     status = idle.call(lambda run: run.status())
-    assert (status.state, status.applied) == ("dead", status.logged)
+    assert (status.state, status.applied) == ("dead", logged)
     assert idle.call(lambda run: run["knobs"].set(gain=2)).index
 
 
