@@ -8,7 +8,7 @@ A model found it at gaps of 2.3 s and timeouts of 5 s. Gateways answered 37 to 4
 
 **Fix.** A client remembers the longest recent wait for a whole reply. A query is overdue only after one and a half times that, between a third and two thirds of its timeout. A gateway that falls silent is left as quickly as before.
 
-**What failed, and what is left.** A new client's first queries can still be sent twice. Gateways know the gap, and could tell clients.
+**What failed, and what is left.** A new client's first queries could still be sent twice, until [gateways told clients the gap](bug-2855-copies-ignore-the-gap.md).
 
 **Test.** `test_clients_do_not_ask_twice_for_a_wait_that_is_usual` in `tests/simulator/test_long_gaps.py`. It counted 1,343 answers for 999 queries before.
 

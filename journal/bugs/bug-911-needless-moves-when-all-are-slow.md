@@ -27,6 +27,9 @@ With all gateways slow, the agent's wait passes 10 of 10.
 **Frames are now kept ahead.** A view's lease began only when it reached an agent, so on a slow way each try found its frame gone. An agent that has refused a solver's own view, or has had its third try, now pins the newest frames for a second.
 A client then leaves in 1 of 40 seeds. Pinning only at the agents that had refused left 1 of 40 too, since another node lost the next try. With stations that are 130 ms away, every seed still failed with that first rule, and the test's seed still does.
 
+**The very slow case, traced.** With stations 130 ms away, probes and views wait 1.7 to 4.5 s in the first seconds, at every gateway alike. The lag that a gateway admits is still 0 when the first is overdue, so a client can't go by that.
+A cure needs a probe that says how long another gateway's queries are waiting. That was not built. The extra move at one distant gateway showed in none of eight seeds, so its expected failure is gone, though no change was aimed at it.
+
 **Test.** That test, in `tests/simulator/test_slow_parts.py`. Its first seed now allows no move at all, which had been an expected failure. Seeds that have failed before are added. With stations that are 130 ms away every seed tried fails, so that case is the expected failure.
 
 **Cost.** An agent leaves a slow station 0.85 s later. A query that one working gateway has lost is repeated after two thirds of its timeout, not one.

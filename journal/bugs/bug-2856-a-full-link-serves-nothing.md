@@ -1,0 +1,26 @@
+# Bug 2856: once a gateway's link was full, it soon served next to nothing
+
+State: fixed
+
+A model found it with eight gathers beside 400 queries a second, on a link that the queries alone half filled. In one run with 80 nodes, 6% were served.
+
+**Cause.** A query gave up its room in the window when it expired or was stranded, though its answers still queued at the stations. The gateway then let more in, and the link carried only answers that came too late.
+The gathers had more connections than the stations, and so took most of the link.
+
+**Fix.** The stamps on the stations' links queue behind the answers, so they measure that queue. While most stations' stamps are over a gap late, or 0.5 s if that is more, the gateway lets no query in.
+From half of that, `front/pace.py` halves the gathers' rate every 0.5 s, and otherwise it doubles it every 3 s. A stream that is held back gets 16 kB a second, so that its client doesn't take it for dead.
+
+| 24 nodes, 68 Mbit/s, eight gathers for 36 s; two runs of each on a busy machine | Served, % | Gathered, MB |
+|---|---|---|
+| Before | 28; 52 | 137; 138 |
+| No query let in, and all streams stopped while answers queue | 39; 37 | 130; 117 |
+| **No query let in, and one limit on the streams' rate** | **94; 82** | 62; 106 |
+
+Stopping the streams failed because news of the queue comes a second late, and they all started again at once. Holding each for 1.5 s between reads failed too, since one read can have 256 kB.
+In the simulator, with no gather and links that carry half of the load, the gateway served none after 10 s. It now serves 32 to 47%.
+
+**What is left.** That is still short of 99%, since the limit is found only by overshooting it. A gather also gets very little while queries alone keep the link that far behind. A queue at only a few stations is not seen.
+
+**Test.** `tests/simulator/test_full_links.py` and `tests/front/test_relay.py`.
+
+**Cost.** Beside such a load, gathers took up to twice as long. Nothing changes until answers queue for a quarter of a second or more.
