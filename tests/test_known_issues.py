@@ -11,7 +11,7 @@ ROOT = Path(__file__).parents[1]
 
 # The known issues that no expected failure shows yet. This list may only shrink: give a new one its test.
 UNMARKED = {
-    *(947, 1035, 1705, 1719, 1754, 1805, 1807, 1925, 1950, 1951, 1954, 2004, 2006, 2100, 2203),
+    *(947, 1705, 1719, 1754, 1805, 1807, 1925, 1950, 1951, 1954, 2004, 2006, 2100, 2203),
     *("amrex-adaptor.md", "bulk-streams.md", "cadence.md", "caps-that-drop-their-oldest.md", "conflicts.md"),
     *("confirmed-actions-run.md", "costs-that-come-once.md", "failover-at-peak.md", "fewer-wakes.md"),
     *("full-size-by-cadence.md", "hung-disks.md", "last-check.md", "memory-limit.md", "one-account.md"),

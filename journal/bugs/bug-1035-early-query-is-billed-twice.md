@@ -17,7 +17,7 @@ A model found it, when a change of timing made a test fail. Release cdf9a99a has
 
 A late update is worse than a second bill, so that was dropped. The cure is for the ranks to hold a question until its step, which needs a new word in their ballot. A view that stands on the nodes is not asked for in this way.
 
-**Test.** One case in `tests/races/test_shared_topics.py` is expected to fail.
+**Test.** `test_no_update_is_billed_twice_where_steps_are_uneven`, in `tests/races/test_shared_topics.py`, is expected to fail. It takes a minute of updates, so luck can't pass it. Before that, a case of 20 updates stood for the bug, and it failed in 4 of 20 seeds.
 
 Its expected failure began to pass when the budget and the lanes changed, and is now a plain case. Nobody fixed this bug or traced that, so it stays open, and no test shows it.
 
