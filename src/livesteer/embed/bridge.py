@@ -113,7 +113,7 @@ class Bridge:
         if count == 1:
             c_double.from_address(address).value = least
         elif count > 1:
-            array_at(address, float, (count,), "values")[...] = least
+            (c_double * count).from_address(address)[:] = least.tolist()
         return bool(self._effects)
 
     def on_access(self, update: int, data: int) -> None:

@@ -32,6 +32,7 @@ static PyObject *bridge;
 static char message[2048];
 static fenv_t *solver_floats; /* as the solver had them at the innermost call */
 static double returned;       /* the last method's result, if that was a float */
+static fenv_t *proposing_floats; /* of the call that is asking for a proposal, which the library does not time */
 static double spent_s;        /* in the binding, apart from the methods that charge their own time */
 static bool is_open;          /* a run is attached, and not closed */
 static bool has_requests;     /* some may be waiting */
@@ -136,7 +137,10 @@ static int64_t run_proposal(void *unused) {
 
 /* propose() runs the function that livesteer_end_step was given, and gives its value, or a list unless there is one. */
 static PyObject *propose(PyObject *module, PyObject *unused) {
-    if (call_back(run_proposal, NULL) < 0) return PY(PyErr_Format)(PY(PyExc_RuntimeError), "the proposal failed: %s", message);
+    proposing_floats = solver_floats;
+    int64_t code = call_back(run_proposal, NULL);
+    proposing_floats = NULL;
+    if (code < 0) return PY(PyErr_Format)(PY(PyExc_RuntimeError), "the proposal failed: %s", message);
     if (proposal.count == 1) return PY(PyFloat_FromDouble)(*proposal.trial);
     PyObject *list = PY(PyList_New)((Py_ssize_t)proposal.count);
     for (size_t at = 0; list && at < proposal.count; at++) PY(PyList_SetItem)(list, at, PY(PyFloat_FromDouble)(proposal.trial[at]));
@@ -258,7 +262,7 @@ static int cross(bool collective, const char *name, const char *format, ...) {
         PY(Py_DecRef)(arguments);
         PY(PyGILState_Release)(lock);
     }
-    if (!outer) spent_s += clock_s() - started_s - method_s;
+    if (outer == proposing_floats || !outer) spent_s += clock_s() - started_s - method_s;
     solver_floats = outer;
     fesetenv(&floats);
     return code;
