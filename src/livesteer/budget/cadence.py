@@ -77,8 +77,7 @@ class Cadence:
         weight = own_s / (own_s + max(_MEAN_S, _MEAN_PERIODS * own_s))
         if have_grown := own_s > 2 * step_s * reading.steps:  # Means say nothing of steps that are so much longer.
             step_s, weight = own_s / reading.steps, 1.0
-        leap = 2 * self._shared if self.steps > 1 and not have_grown else math.inf  # Any more is a host's stall.
-        self._shared += weight * (min(shared * apart, leap) - self._shared)
+        self._shared += weight * (shared * apart - self._shared)
         self._other += weight * (other - self._other)
         if reading.signals.hogged:  # The mean may have that user's work from before gateways said whose it was.
             self._other = min(self._other, other)
