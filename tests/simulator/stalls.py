@@ -19,6 +19,7 @@ from livesteer.agent import Agent
 from livesteer.rank.boundary.presenter import Presenter
 from livesteer.rank.boundary.voter import Voter
 from livesteer.views import batch
+from tests.simulator import cores, loop
 from tests.simulator.cores import CoreWorld, Costs, Pinned
 from tests.simulator.seams import watch
 from tests.simulator.traffic import Stream, Team, churn, measure, probe
@@ -111,6 +112,8 @@ def loaded(kind: Any, nodes: int, **rest: Any) -> Iterator[tuple[CoreWorld, Stre
 
 
 if __name__ == "__main__":
+    cores.SLICE_S = 1.0  # Each rank has a core to itself, and slices would be nearly all of the events.
+    loop.EVENTS_MAX *= int(sys.argv[2])
     kind = {"turns": StallsByTurns, "random": StallsAtRandom}[sys.argv[1]]
     with loaded(kind, int(sys.argv[2])) as (world, queries, commands):
         world.run(10)
