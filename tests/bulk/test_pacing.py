@@ -55,6 +55,7 @@ def test_a_long_pause_buys_a_gather_no_burst_and_the_ranks_hear_that_it_waits(tm
     assert 0.04 * 2 < spent_s < 0.04 * 2.6
     assert sender.board.cores[cores.TRANSFERS] == pytest.approx(spent_s)
     assert sender.board.floats[board.PRESSED_UNTIL] > sender.now
+    assert sender.board.ints[board.CALLS] == 1  # That ends a calm period.
 
 
 def test_on_a_core_of_its_own_only_a_small_part_of_its_time_counts(tmp_path, monkeypatch):

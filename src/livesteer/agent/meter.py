@@ -127,7 +127,7 @@ class Meter:
             return 0.0
         pause_s = self._owed_s[upload] / pace
         if shared := self._ranks.board:
-            shared.floats[board.PRESSED_UNTIL] = clock.now_s() + pause_s + PERIOD_S + self._ranks.state().step_s
+            shared.signal(board.PRESSED_UNTIL, clock.now_s(), pause_s + PERIOD_S + self._ranks.state().step_s)
         return pause_s
 
     def _pay(self) -> float:
