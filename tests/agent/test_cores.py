@@ -97,3 +97,14 @@ def test_the_quota_is_the_tightest_of_any_group_above(tmp_path, monkeypatch, gro
     monkeypatch.setattr(cores, "_CGROUPS", tmp_path)
     monkeypatch.setattr(cores, "Path", lambda it: tmp_path / "self" if it == "/proc/self/cgroup" else path(it))
     assert cpu_quota() == quota
+
+
+def test_only_the_folders_that_this_machine_has_are_searched_for_other_nodes_ranks(tmp_path, monkeypatch):
+    searched, glob = [], cores.Path.glob
+    for name in ("node7", "another run's"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "rank-1-0").touch()
+    monkeypatch.setattr(cores, "_holder", lambda path: 42)
+    monkeypatch.setattr(cores.Path, "glob", lambda it, pattern: searched.append(it.name) or glob(it, pattern))
+    assert cores.ranks_in(tmp_path, frozenset([f"node{it}" for it in range(1000)])) == [[42]]
+    assert searched == ["node7"]

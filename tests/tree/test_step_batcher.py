@@ -136,3 +136,30 @@ async def test_gateways_whose_queries_come_in_bursts_wake_a_node_once_a_departur
         woken += len(writes())
     assert len(sent) == asked
     assert woken <= len(departures.waits_s) + 2  # Nobody awaits a gateway's first batch.
+
+
+def hear_boundaries(step_batcher, loop, steps_s, first=1, stride=1):
+    for number, step_s in enumerate(steps_s, first):
+        loop.time.return_value += step_s
+        mark = tree.Mark(tree.BOUNDARY, number * stride, 0.0, 0, ordinal=number * stride)
+        allowance = Allowance(answer_steps=stride)
+        step_batcher.hear(tree.Answers(0, 1, tree.BOUNDARY, (number,) * 2, (number,) * 2, b"", [], mark, allowance))
+
+
+def test_an_entry_that_has_missed_a_boundary_waits_for_the_next_departure(station):
+    step_batcher, loop, writes = station
+    step_batcher._children.current[0].vitals = tree.Vitals(step_s=1.0)
+    hear_boundaries(step_batcher, loop, [1.0] * 5)
+    loop.time.return_value += 0.9
+    step_batcher.add(batch(0, 6))
+    assert writes()
+    step_batcher.take_along(Mock(posted_bytes=0), tree.Entries(0, [], True))
+    hear_boundaries(step_batcher, loop, [0.1], first=6)
+    assert loop.call_at.call_args.args[0] > loop.time() + 0.8
+
+
+def test_in_a_rest_an_entry_waits_for_no_more_than_a_step(station):
+    step_batcher, loop, _ = station
+    hear_boundaries(step_batcher, loop, [1.0] * 5, stride=10)
+    step_batcher.take_along(Mock(posted_bytes=0), tree.Entries(0, [], True))
+    assert loop.time() < loop.call_at.call_args.args[0] < loop.time() + 0.12
