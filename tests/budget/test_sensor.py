@@ -285,12 +285,12 @@ def test_one_stall_is_not_the_price_of_a_copy():
 def test_a_slow_quick_call_is_charged_for_its_work_and_not_for_its_absence(computes):
     sensor = Sensor(0)
     sensor.add_quick(clock.now_s())
-    before_s, began, until_s = sensor.quick_s, clock.now_s(), clock.cpu_s() + 0.02
+    before_s, until_s = sensor.quick_s, clock.cpu_s() + 0.02
     while computes and clock.cpu_s() < until_s:
         pass
     time.sleep(0.05)
     cpu_s = clock.cpu_s() - until_s + 0.02
-    sensor.add_quick(began)
+    sensor.add_quick(0.0)  # It began as the last one ended.
     assert sensor.quick_s - before_s == pytest.approx(cpu_s, abs=0.01)
 
 
@@ -301,13 +301,15 @@ def test_a_wait_for_the_pages_of_a_file_is_charged(tmp_path):
         os.fsync(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         with mmap.mmap(file.fileno(), 0) as pages:
-            sensor, faults = Sensor(0), resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+            sensor = Sensor(0)
             sensor.begin()
+            faults = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
             began_s = clock.held_s()
             assert pages[0] >= 0
             time.sleep(0.05)  # A disk may be too quick to tell.
             held_s = clock.held_s() - began_s
+            has_faulted = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt > faults
             spent_s = sensor.end(ANSWERS)
-    if resource.getrusage(resource.RUSAGE_THREAD).ru_majflt == faults:
+    if not has_faulted:
         pytest.skip("this file system keeps its pages in memory")
     assert spent_s > 0.9 * held_s
