@@ -8,7 +8,7 @@ A model found it by adding a stall of 30 ms to one rank's answers at every secon
 
 **Fix.** Where a query's plan foresees its cost, an expensive reading of a cheap kind is charged only as far as it has raised that kind's weight. The weight believes a leap only if another was recent, so a kind that really is expensive is charged by its sixth call. Agents time their services by the thread's CPU clock.
 
-**What failed, and what is left.** The first try used `not job.opaque` in place of a new flag. Commands share the scheduler, and are never opaque, so it broke four tests of storms and one of bursts: a command's guess foresees nothing. A kind's very first reading is still believed outright.
+**What failed, and what is left.** The first try used `not job.opaque` in place of a new flag. Commands share the scheduler, and are never opaque, so it broke four tests of storms and one of bursts: a command's guess foresees nothing. [Bug 2802](bug-2802-stalls-become-a-kinds-weight.md) has since replaced the rule for weights.
 
 **Test.** `tests/budget/test_stalls.py`. Without the fix, one stall held a user back for 38 to 106 s.
 

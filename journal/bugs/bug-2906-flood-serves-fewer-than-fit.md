@@ -21,4 +21,16 @@ So the target holds where the cost is marginal, and is missed by a quarter where
 
 **Not tried.** Holding a flood to the ceiling too would gain 0.3 points of about 0.6. The margin is for the sensor's errors, so it should stay until those are smaller.
 
-**Test.** `tests/simulator/test_twice_what_fits.py`, whose case with a fixed cost is expected to fail.
+**A second case.** On a slow host, a flood of 900 queries a second should get as many answers as a load of 330 that fits, from its 15th second to its 35th. That held on two seeds of four, and a change to agents' wakes or to commands then ended it on the test's own. The flood is still repaying its onset in those seconds, at 3.7 to 4.0%.
+
+| Tried | Answers on that seed, where 6,264 are needed | Also |
+|---|---|---|
+| Nothing | 5,822 | |
+| Cut a flood to 70% of what fits, in place of 50 | 6,124 | |
+| To 85% | 6,425 | An overload's first 20 s added 5.3 and 5.5% |
+| To 50% only while overdrawn | 5,943 | |
+| Cut a second before the credit runs out | 5,465 | |
+
+The one that passes breaks the 5%, so none was kept. A flood has to run up less debt, which takes a smaller credit at long steps.
+
+**Test.** `tests/simulator/test_twice_what_fits.py`, whose case with a fixed cost is expected to fail. So is `test_a_flood_gets_as_many_answers_as_a_load_that_fits`, in `test_held_back.py`.

@@ -12,8 +12,10 @@ A model found it, testing release cdf9a99a. One node of two was stopped for half
 
 **Cost.** Two readings of the clock for each call of a solver's function. A stop inside such a function is still charged, since it can't be told from a fetch that blocks.
 
-**Left.** The library's own waits for a page of a mapped file are no longer charged, which `tests/budget/test_sensor.py` shows as an expected failure.
-And with `agree`, a stop inside a command's reduction still counts, which is one in `tests/simulator/test_meetings.py`. In the finder's case on six cores, all queries were served in four runs of four, but 1 to 13 commands were refused.
+**Mapped files.** That fix left out the library's own waits for a page of a mapped file. A call in which the thread has had a major fault is now charged for all of its blocked time, which `test_a_wait_for_the_pages_of_a_file_is_charged` shows with the real clocks.
+
+**Left.** With `agree`, a short stop inside a command's reduction still counts, which is an expected failure in `tests/simulator/test_stalls.py`.
+Leaving out a wait in which the thread neither ran nor faulted would not do. A communicator that sleeps waits in just that way for a slow link, and the other ranks' waits are real in either case. In the finder's case on six cores, all queries were served in four runs of four, but 1 to 13 commands were refused.
 Leaving out waits of over three times the median was tried in the last two of those runs, with no gain to be seen. The machine's load was over 50 then.
 We also tried [bug 1006](bug-1006-stops-make-commands-dear.md)'s rule with `agree`: a period that takes far longer than usual has its waits forgotten. That passes the simulator's case, and can't see stops of 15 ms.
 But groups whose handlers are slow on different ranks then added 14.7% in the simulator, with a status of 4.2. They add 4.2% without it, so it was dropped.
