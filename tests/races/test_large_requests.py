@@ -102,6 +102,26 @@ def test_each_command_of_a_long_group_is_checked_once_in_a_turn_of_its_own(boot,
     assert turns == ["command", "other"] * 40
 
 
+@pytest.mark.parametrize("is_defined_anew", [False, True])
+def test_a_long_group_goes_by_the_definitions_that_its_client_made_before_it(boot, is_defined_anew):
+    group = [(name, "set", args | {"value": 7, "where": "zone"}) for name, _, args in polygons(40, 30)]
+
+    async def send(run):
+        row = run["row"]
+        calls = [
+            row.define("zone", "level < 9"),
+            run.command_all(group[:1]),
+            run.command_all(group),
+            run.forget("zone"),
+        ]
+        tickets = await asyncio.gather(*calls, *([row.define("zone", "level > 8")] if is_defined_anew else []))
+        await tickets[-1].wait()
+        return [it.command for it in (await run.history())[1:3]]
+
+    short, long = boot().user("ann").ready().call(send)
+    assert {it.args["program"] for it in long.parts} == {short.parts[0].args["program"]}
+
+
 def test_a_long_group_is_checked_again_if_its_object_changes_meanwhile(boot):
     world, looks = boot(), []
     run_state = world.roles["gateway0"].run_state

@@ -55,6 +55,7 @@ class Commands:
         recorder.receipts.on_whole = bills.take
         self._refresh: asyncio.Future[None] | None = None
         self._unlogged: dict[tuple[str, int], Command] = {}  # These monitors' commands are on their way to the log.
+        self._judged: tuple[str, int] | None = None  # the client and number of the command that is being checked
         run_state.monitors_after = self._monitors_after
         self._explaining: set[asyncio.Task[None]] = set()
 
@@ -76,6 +77,7 @@ class Commands:
         command = body = refusal = None
         kinds: frozenset[str] = frozenset()
         self._unlogged.pop((client, request.seq), None)  # An earlier copy must not seem to have taken its name.
+        self._judged = client, request.seq
         try:
             if request.void:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
@@ -92,6 +94,8 @@ class Commands:
         except (BadRequest, Overloaded, Unauthorized) as error:
             command = body = None
             refusal = _refusal_of(error)
+        finally:
+            self._judged = None
         digest, size = digests.of(request)
         size += len(body or b"")
         submission = Submission(
@@ -153,7 +157,13 @@ class Commands:
         return answered
 
     def _monitors_after(self, index: int) -> list[tuple[int, Command]]:
-        unlogged = [(0, it) for name, it in self._unlogged.items() if not self._log.has_answered(*name)]
+        """A client's commands can get here in any order, but each is checked against only its earlier ones."""
+        judged = self._judged
+        unlogged = [
+            (0, command)
+            for name, command in self._unlogged.items()
+            if not (self._log.has_answered(*name) or (judged and name[0] == judged[0] and name > judged))
+        ]
         return self._log.monitors_after(index) + unlogged
 
     def _guard(self, request: api.Submit) -> Guard:
