@@ -10,6 +10,7 @@ import pytest
 from livesteer.budget.scheduler import Job
 from livesteer.gateway import Gateway
 from tests.races.support import answered, losing, outcome
+from tests.simulator.network import Network
 from tests.simulator.seams import watch
 from tests.simulator.toy import PATCHES
 
@@ -196,14 +197,21 @@ def test_no_reply_is_two_steps_behind(boot, step_s):
 
 @pytest.mark.parametrize("step_s", [0.004, 0.02, 0.04])
 def test_no_reply_is_stale_where_only_some_steps_are_kept(boot, step_s):
-    """They are at very short steps, and while requests wait for lasting frames."""
+    """They are at very short steps, and while requests wait for lasting frames.
+
+    The network's delays have no bound. So a reply doesn't count if some hop meanwhile took over four times the mean.
+    """
     world = boot(step_s=step_s, unevenness=0, delay_s=0.003)
-    user, steps = world.user("ann").ready(), []
+    user, steps, delays_s = world.user("ann").ready(), [], []
     world.run(2)
-    for _ in range(200):
+    world.enter_context(watch(Network, "delay", after=lambda _, delay_s: delays_s.append(delay_s)))
+    while len(steps) < 200:
+        delays_s.clear()
         world.processes["gateway0"].call_soon(world.roles["gateway0"].run_state.want_frame)
-        steps.append(answered(world, user.ask()).reply.step)
-        assert (world.job.step - 1 - steps[-1]) * step_s <= 0.1
+        step = answered(world, user.ask()).reply.step
+        if max(delays_s) < 4 * 0.003:
+            steps.append(step)
+            assert (world.job.step - 1 - step) * step_s <= 0.1
     assert max(np.diff(steps)) > 1
 
 

@@ -34,7 +34,7 @@ def strides(world, seconds):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_the_status_is_true_and_a_load_that_only_just_fits_is_never_held_back(seed):
-    with loaded(ROW, 100, seed=seed) as (world, queries, commands):
+    with loaded(ROW, 105, seed=seed) as (world, queries, commands):
         assert strides(world, 20) == {1}
         stretch = measure(world, 60)
         assert strides(world, 10) == {1}
