@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 
 from tests.simulator.toy import PATCHES
-from tests.simulator.traffic import Stream
+from tests.simulator.traffic import Stream, probe
 from tests.support.simulator.slow_parts import running
 
 RATE = 40
@@ -48,3 +48,18 @@ def test_links_that_carry_half_of_the_load_stay_of_use_and_service_returns_with_
         queries.stop()
         world.run(5)
         assert gateway.counters["queries_sent"] < 1.2 * gateway.counters["queries_answered"]
+
+
+def test_a_delay_that_is_not_of_the_answers_own_making_refuses_no_query():
+    with running(1e-9, lane="boundary", gateways=1) as site:
+        world, queries = site.world, Stream(site.queries._team, probe, 20)
+        world.run(3)
+        delay, began = world.network.delay, world.now
+
+        def behind_other_traffic(source, target):
+            is_queued = source.startswith("station") and target == "gateway0"
+            return delay(source, target) + (min((world.now - began) / 4, 0.8) if is_queued else 0.0)
+
+        world.network.delay = behind_other_traffic
+        world.run(15)
+        assert queries.served == 1

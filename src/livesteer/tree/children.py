@@ -14,6 +14,7 @@ from typing import Any, Protocol
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.budget.fading import Fading
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue, newest
 from livesteer.model.cluster import Cluster
@@ -25,6 +26,7 @@ from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 
 SUMMARIES_KEPT = 4
+_BUSY_BYTES_PER_S, _RECEIVED_S = 512 << 10, 3.0
 _GREETING_S = 10.0
 _STRANGERS_MAX = 4096
 _ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat, tree.Timings, tree.Offers))
@@ -131,6 +133,7 @@ class Children:
         self.attempt = self.size = self.registry_bytes = self.asked = self.skipped = self.links_lost = 0
         self.lost: dict[str, tree.Member] = {}  # They are listed by node.
         self.queued_s = 0.0  # Most children's messages have just waited so long, as they do if our own link is full.
+        self._received_bytes, self._received = 0, Fading(_RECEIVED_S)
         self._cluster = cluster
         self._owner = owner
         self._on_caller = on_caller
@@ -399,13 +402,22 @@ class Children:
         """A child acts on the second beat that says so, and therefore the first goes before silence runs out."""
         return silence_s > self._cluster.silence_s - 1.25 * self._cluster.heartbeat_s
 
+    def _measure_queue(self, now: float) -> None:
+        """Where the children send little, a queue is of other traffic, and to ask less of them would not shorten it."""
+        before, self._received_bytes = self._received_bytes, sum([it.link.received_bytes for it in self.current])
+        self._received.add(max(self._received_bytes - before, 0), now)
+        if self._received.per_s(now) < _BUSY_BYTES_PER_S:
+            for child in self.current:
+                child.stamper.take_as_usual()
+        queued_s = median_low([it.stamper.queued_s for it in self.current if not it.silent] or [0.0])
+        self.queued_s = queued_s - self._pulse.holdup_s(self._cluster.silence_s)
+
     def _tick(self) -> None:
         now = self._loop.time()
         cluster = self._cluster
         if orphaned := self._orphaned():
             self._orphaned_at = now
-        queued_s = median_low([it.stamper.queued_s for it in self.current if not it.silent] or [0.0])
-        self.queued_s = queued_s - self._pulse.holdup_s(cluster.silence_s)
+        self._measure_queue(now)
         # All nodes are at the same step, so one that reports each is enough. The others are only knocked on.
         reporter = next((it for it in self.current if it.heard), None)
         for child in list(self.by_name.values()):

@@ -184,6 +184,11 @@ class Stamper:
         if self._rate:
             self._rate.note_trip(now, trip_s)
 
+    def take_as_usual(self) -> None:
+        """The latest round trip has met no queue of the children's own making."""
+        self._quickest_s += self.queued_s
+        self.queued_s = 0.0
+
     def _stamp(self, now: float) -> tree.Stamp:
         self._link.rider_at = now + STAMP_S
         if not self._rate:
