@@ -42,7 +42,8 @@ async def test_answers_that_were_shed_are_read_back(log, reopen, monkeypatch, fr
 
 
 def test_a_repeat_and_a_void_are_answered_while_the_step_is_stuck(start_cluster):
-    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=[], budget=0.001)
+    # A stalled run earns by the clock. With a larger budget, each command would find room within its wait.
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=[], budget=0.0001)
 
     def post(client, seq, more=""):
         url = f"{cluster.urls[0]}/api/objects/breach/commands/set?client={client}&seq={seq}{more}"
