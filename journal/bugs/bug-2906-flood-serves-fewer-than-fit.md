@@ -21,7 +21,7 @@ So the target holds where the cost is marginal, and is missed by a quarter where
 
 **Not tried.** Holding a flood to the ceiling too would gain 0.3 points of about 0.6. The margin is for the sensor's errors, so it should stay until those are smaller.
 
-**A second case.** On a slow host, a flood of 900 queries a second should get as many answers as a load of 330 that fits, from its 15th second to its 35th. That held on two seeds of four, and a change to agents' wakes or to commands then ended it on the test's own. The flood is still repaying its onset in those seconds, at 3.7 to 4.0%.
+**A second case.** On a slow host, a flood of 900 queries a second should get as many answers as a load of 330 that fits, from its 15th second to its 35th. That held on two seeds of four, and [a second wake at each boundary](../review-of-tests-after-the-speed-work.md) then ended it on the test's own. Without that wake it holds on three seeds of four, and seed 1 gets 68% as many. The table is from the time with the wake. The flood is still repaying its onset in those seconds, at 3.7 to 4.0%.
 
 | Tried | Answers on that seed, where 6,264 are needed | Also |
 |---|---|---|
@@ -33,4 +33,4 @@ So the target holds where the cost is marginal, and is missed by a quarter where
 
 The one that passes breaks the 5%, so none was kept. A flood has to run up less debt, which takes a smaller credit at long steps.
 
-**Test.** `tests/simulator/test_twice_what_fits.py`, whose case with a fixed cost is expected to fail. So is `test_a_flood_gets_as_many_answers_as_a_load_that_fits`, in `test_held_back.py`.
+**Test.** `tests/simulator/test_twice_what_fits.py`, whose case with a fixed cost is expected to fail. So is `test_a_flood_gets_as_many_answers_with_another_seed`, in `test_held_back.py`.

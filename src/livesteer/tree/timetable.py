@@ -90,7 +90,7 @@ class Timetable:
         if quick_s - lead_s - waits_s[0] > _RAGGED * quick_s:
             waits_s.append(quick_s - lead_s)
         waits_s.append(waits_s[-1] + _OVERDUE * quick_s)
-        gap_s = max(_GAP_S, _GAP_STEPS * quick_s, min((quick_s - _BEAT_S) / 3, _BEAT_GAP_S))
+        gap_s = max(_GAP_S, _GAP_STEPS * quick_s, min((quick_s - _BEAT_S) / 2, _BEAT_GAP_S))
         if gap_s > quick_s / 3:
             return waits_s
         count = math.ceil((min(steps_s[-1], _LONG_STEPS * quick_s) - waits_s[0]) / gap_s)
