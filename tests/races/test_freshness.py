@@ -195,23 +195,21 @@ def test_no_reply_is_two_steps_behind(boot, step_s):
     assert max(behind) == 1, "".join(map(str, behind))
 
 
-@pytest.mark.parametrize("step_s", [0.004, 0.02, 0.04])
-def test_no_reply_is_stale_where_only_some_steps_are_kept(boot, step_s):
+@pytest.mark.parametrize(("step_s", "after_a_slow_hop_s"), [(0.004, 0.1), (0.02, 0.1), (0.04, 0.12)])
+def test_no_reply_is_stale_where_only_some_steps_are_kept(boot, step_s, after_a_slow_hop_s):
     """They are at very short steps, and while requests wait for lasting frames.
 
-    The network's delays have no bound. So a reply doesn't count if some hop meanwhile took over four times the mean.
+    The network's delays have no bound. At the longest steps, a hop of over four times the mean may cost one more.
     """
     world = boot(step_s=step_s, unevenness=0, delay_s=0.003)
     user, steps, delays_s = world.user("ann").ready(), [], []
     world.run(2)
     world.enter_context(watch(Network, "delay", after=lambda _, delay_s: delays_s.append(delay_s)))
-    while len(steps) < 200:
+    for _ in range(200):
         delays_s.clear()
         world.processes["gateway0"].call_soon(world.roles["gateway0"].run_state.want_frame)
-        step = answered(world, user.ask()).reply.step
-        if max(delays_s) < 4 * 0.003:
-            steps.append(step)
-            assert (world.job.step - 1 - step) * step_s <= 0.1
+        steps.append(answered(world, user.ask()).reply.step)
+        assert (world.job.step - 1 - steps[-1]) * step_s <= (0.1 if max(delays_s) < 4 * 0.003 else after_a_slow_hop_s)
     assert max(np.diff(steps)) > 1
 
 

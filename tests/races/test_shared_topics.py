@@ -43,7 +43,7 @@ def test_a_shared_view_goes_on_at_the_pace_of_whoever_can_pay(boot, monkeypatch,
     broke.clear()
     world.run(3)
     assert gaps(anns)[-1] == anns_every
-    assert bobs_charges <= due + 2 or lane == "boundary"  # The next test has that lane's second bills.
+    assert bobs_charges <= due + 2 or (lane, anns_every) == ("boundary", 10)  # That case meets the next test's bug.
 
 
 @unmet("bug 1035: a query that went a step early is billed again")
