@@ -51,22 +51,24 @@ INLINE Totals totals(const Sums *it, double *table) {
 
 INLINE double excess(double a, double b) { return a > b ? a - b : 0; }
 
-/* Read it as a quick call begins or ends. Unless it has only just done so, it also notes the thread's absence. */
-int sums_now(Sums *it, double *now) {
+/* It also notes the thread's absence, unless little time has passed `since`. */
+static int read_now(Sums *it, double since, double *now) {
     double cpu_s;
     if (read_clock(it, NAME("now_s"), CLOCK_MONOTONIC, now)) return -1;
-    if (*now < it->absent_at + NOTING_GAP_S) return 0;
+    if (*now < since + NOTING_GAP_S) return 0;
     if (read_clock(it, NAME("cpu_s"), CLOCK_THREAD_CPUTIME_ID, &cpu_s)) return -1;
     it->absent_s = *now - cpu_s, it->absent_at = *now;
     return 0;
 }
+
+int sums_now(Sums *it, double *now) { return read_now(it, it->absent_at, now); }
 
 /* No time is counted twice. The thread's absence comes off, if that was noted as the call began. Otherwise it is only
  * the most that the call can have lost, and comes off a slow one. */
 int sums_add_quick(Sums *it, double began) {
     double now, *table = table_at(it), absent_s = it->absent_s, from = fmax(began, it->aside_until);
     bool was_noted = from < it->absent_at + NOTING_GAP_S;
-    if (!table || sums_now(it, &now)) return -1;
+    if (!table || read_now(it, from, &now)) return -1;
     double spent_s = now - from, lost_s = was_noted || spent_s > SLOW_S ? fabs(it->absent_s - absent_s) : 0;
     spent_s = fmax(spent_s - lost_s, fmin(spent_s, QUICK_S_USUAL));
     it->quick_s += spent_s;

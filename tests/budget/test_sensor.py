@@ -284,7 +284,8 @@ def test_one_stall_is_not_the_price_of_a_copy():
 @pytest.mark.parametrize("computes", [True, False])
 def test_a_slow_quick_call_is_charged_for_its_work_and_not_for_its_absence(computes):
     sensor = Sensor(0)
-    sensor.add_quick(clock.now_s())
+    sensor.begin()
+    sensor.end(ANSWERS)
     before_s, until_s = sensor.quick_s, clock.cpu_s() + 0.02
     while computes and clock.cpu_s() < until_s:
         pass
