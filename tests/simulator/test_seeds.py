@@ -136,9 +136,9 @@ def _forget_client(draft, submission):
     return submission.seq - 1
 
 
-def _finish_as_whole(flights, flight, waiters, in_part=Flights._finish_in_part):
-    """A flight that waits for a second try has no parts, and so no gap to hide."""
-    return flights._finish(flight, flight.tally) if flight.tally else in_part(flights, flight, waiters)
+def _finish_as_whole(flights, flight, tally, now, in_part=Flights._finish_in_part):
+    """A flight that no rank has answered has no parts, and so no gap to hide."""
+    return flights._finish(flight, tally) if tally.mark else in_part(flights, flight, tally, now)
 
 
 def _wait_for_agent(voter, *args):
