@@ -223,8 +223,8 @@ class Uplink:
                 link_s, admitted_s = message.link_s or link_s, message.lag_s
             elif not greeted and not self._accepts(message, at):
                 link.close()
-            elif not greeted and self._in_doubt and at != self._at and message.lag_s > self._cluster.heartbeat_s:
-                ready_at = link.heard_at + self._cluster.heartbeat_s / 2  # It was held up too, so ours may soon speak.
+            elif not greeted and at != self._at and self._may_share_a_stall(message):
+                ready_at = link.heard_at + self._cluster.heartbeat_s / 2  # Our own parent may soon speak.
             elif (
                 not answered.done()
                 and link.heard_at > ready_at
@@ -264,6 +264,11 @@ class Uplink:
             if link and link is not self.link:
                 link.close()
         return link is not None and link is self.link
+
+    def _may_share_a_stall(self, greeting: tree.Beat) -> bool:
+        """Whether that parent has just been held up too, or none has answered before our own's silence ran out."""
+        is_late = self.is_silent or greeting.lag_s > self._cluster.heartbeat_s
+        return is_late and self._in_doubt and self.link is not None
 
     def _accepts(self, answer: Any, at: int) -> bool:
         """Whether the parent that gave this answer to the Hello has our protocol. Each new refusal is logged once."""
