@@ -43,6 +43,7 @@ The first form lost the debt of a flood's first steps in the long period's mean,
 - **Calm below 80% of the budget.** A load that sits at that share went in and out of calm, and a test of slow spells then began to rest. It is 70%.
 - **Correcting the weights after every longer period,** and not only calm ones. That moved a test of floods across its limit, with no gain.
 - **Calm while frames are kept for clients.** A field then stayed in the frames for up to 16 steps after its minute. Such runs are never calm.
+- **Calm while there are neither clients nor frames.** An agent's news takes two ballots to end a period, so the first client waited a step longer for frames. Those runs are calm only if they can't keep frames.
 
 ## What stands in the way
 

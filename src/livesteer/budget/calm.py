@@ -27,7 +27,8 @@ class Calm:
         signals = self._signals
         if signals != before or signals.wanted or signals.short or signals.hogged or signals.pressed:
             return 0
-        if signals.watched and rhythm.regular:  # Each period chooses the fields of its frames, which may cost much.
+        # With clients, each period chooses the fields of frames. With none, the first must get frames at once.
+        if signals.watched == rhythm.regular and not signals.frameless:
             return 0
         allowance, usual_s = controller.allowance, rhythm.step_s * reading.steps
         is_steady = reading.in_step and usual_s / _STEADY < reading.elapsed_s < usual_s * _STEADY
