@@ -54,3 +54,14 @@ With the other changes, these are alternate runs of the same command, of 25 s ea
 | That of the rank with the most in each period | 237, 280, 188 | 284, 278, 304 |
 
 So the mean rank's cost is back where it was. **A rank that a write reaches still pays about a fifth more,** for the guards.
+
+Two more pairs ran later, on a machine that was less busy, with all of this version's other work on speed.
+
+| | a398f9ad | Now |
+|---|---|---|
+| Step, ms | 100, 96 | 124, 97 |
+| Served, % | 96, 92 | 100, 100 |
+| Charged for commands, % | 0.8, 0.9 | 0.9, 0.8 |
+| Status, % | 5.5, 5.7 | 5.2, 4.8 |
+
+These nodes have one core each. The first table's runs, with three, have not been repeated.
