@@ -38,7 +38,7 @@ These are single runs together, with timers, at 93f87097. The timers add more to
 
 | µs a rank and step | 0.3.0, 235 ms | Now | 0.3.0, 685 ms | Now | Limit at 250 ms, estimated |
 |---|---|---|---|---|---|
-| The walk through `end_step`, the ballot and its words about entries | 261 | 191 | 319 | 223 | 30 |
+| The walk through `end_step`, the ballot and its words about entries | 261 | 191 | 319 | 223 | 25 |
 | Saltmarsh's glue and `on_access` | 59 | 61 | 69 | 72 | 55 |
 | Taking in entries | 21 | 20 | 41 | 38 | 2 |
 | Trying commands, and counting their votes | 118 | 103 | 273 | 222 | 20 |

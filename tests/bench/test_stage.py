@@ -36,6 +36,7 @@ def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path):
     assert gather["gathers"][0]["bytes"] > 0
     assert gather["agent_ms"] > 0
     assert turns["turns"] >= 2
+    assert 0 < turns["native_steps"] <= 100  # A stage is a later attempt of its run.
     assert {kind for kind, it in turns["timeline"].items() if it["steps"]} == {"bare", "steered"}
     (rows,) = np.load(tmp_path / "2" / "timeline-ordinary-1.npz").values()
     after_s = rows["cpu_s"][:, :, -1]
