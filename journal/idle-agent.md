@@ -103,6 +103,7 @@ A stall's end, or a rank that is stopped during a stall, shows up to half a step
 - **Beats had been flushing entries by accident.** In a rest the next departure is many steps away, and a command then missed its boundary. Hence the bound of one step.
 - **Halving the wakes saved only a third of the time.** A wake after 0.4 s is colder than one after 0.2, and it reads two records.
 - **Stalls that are noticed sooner showed a race in a test.** It needed two refusals before the stall was known, since a stalled run earns by the clock. Its budget is now small enough for either order.
+- **Widening the long gaps at first narrowed the middle ones.** We had also changed their slope, so at 0.3 to 0.5 s between boundaries nodes were woken twice as often. Another model traced that from a test of floods, and put the slope back.
 - The new timings also showed [bug 2750](bugs/bug-2750-agent-returns-between-two-pauses.md).
 
 ## What stands in the way

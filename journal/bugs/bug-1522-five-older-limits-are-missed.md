@@ -12,4 +12,6 @@ State: tried and failed
 | A load of 1.25 times what fits is cut within 5 s | It may first owe 40 ms | With a quarter of that grace it passes, but `test_a_slow_spell_of_the_host_is_met_by_sharing_boundaries` then fails |
 | A lone client's looks get 2% of the step | 1.975% | With half of the budget for fetching, not 0.4, it passes. That was not kept: it would take from every other request, for a fortieth of a point here |
 
+Stalls are now [known sooner](../idle-agent.md), so the first limit is met in one of eight cases that we tried. Its test therefore allows 0.9 s, in which no stall can be known.
+
 **Tests.** The cases that are marked with this number, in `tests/races/test_storms.py`, `test_dear_commands.py`, `test_doubts.py` and `test_accounts.py`, and in `tests/budget/test_controller.py`.

@@ -113,7 +113,7 @@ def test_a_pipeline_longer_than_the_logs_backlog_applies_whole_and_in_order(boot
 
 
 @pytest.mark.parametrize("timed", [False, True])
-@pytest.mark.parametrize("timeout_s", [2.5, pytest.param(1.5, marks=unmet("bug 1522: the stall is not yet known"))])
+@pytest.mark.parametrize("timeout_s", [2.5, pytest.param(0.9, marks=unmet("bug 1522: the stall is not yet known"))])
 def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot, timed, timeout_s):
     world = boot()
     pressing, modest = world.user("ann").ready(), world.user("bob").ready()
