@@ -47,7 +47,8 @@ A count compares the calls of a hook at 5ebbc003 and now. A plant is a bug that 
 | The same with no threads, an expected failure | A passing test of a real page fault replaces it | Stricter for page faults: a plant that ignores them is caught. It skips where the file system keeps pages in memory. Another wait there still looks like a stop, and has no test now |
 | `budget/test_sensor.py`, `read_steps` | An optional argument | The same |
 | `bench/stage/episodes.py` | A request is booked to the last fault that began before it ended or became slow | As strict. In 1,500 random records, both versions count the same slow and failed queries. Where calm queries take 1 s or more, the new one often books fewer to no fault, since they were under way at one. No limit depends on that |
-| `log/test_repeats.py`, a repeat while the step is stuck | The budget is a tenth | As strict, by reading. The budget only brings about the refusals, among which a repeat must be answered |
+| `log/test_repeats.py`, a repeat while the step is stuck | The budget is a tenth | The old test was wrong: it needed two refusals before the stall was known. At 5ebbc003 it passes with a sleep of 1 s after the stop, and never ends with one of 3 s. The new one passes with 0, 1 and 3 s in both builds. As strict: each catches, in 5 runs of 5, a plant that makes repeats wait for the budget. That takes removing two guards, and neither test notices the gateway's first guard alone |
+| `races/test_storms.py`, a pressing client while the step is stuck | The expected failure has a timeout of 0.9 s, in place of 1.5 | Its timing changed, but it asks for more. One of the two cases had begun to pass at 1.5 s, and the other had not, so bug 1522 is not fixed at 1.5 s either. The case that passes is unchanged |
 | `simulator/test_slow_node.py`, a load that only just fits | 105 queries a second, in place of 100 | The workload changed, but it is heavier under the same limits. Only the check that the load adds over 4% became easier |
 | `simulator/test_slow_parts.py`, a slow part is named | An expected failure's mark is gone | Stricter |
 | `simulator/test_long_gaps.py`, `ask_without_a_node` | A helper was split | The same |
