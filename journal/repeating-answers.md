@@ -35,7 +35,7 @@ So there are now early departures, a second apart, but only for queries whose de
 
 ## Results
 
-The freezes failed no query, with both changes together. They were not timed apart.
+The freezes failed 0, 0, 52 and 3 queries in four runs, with repeats and early departures together. Those were not timed apart.
 
 A rehearsal with two nodes, capped links, steps of 0.57 s and 150 queries a second froze a station, killed a gateway and froze an agent. Only queries that needed the frozen agent failed. The ranks made 1.007 answers for each query, and acks took 75 ms at the p99.
 

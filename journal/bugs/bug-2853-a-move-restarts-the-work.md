@@ -10,7 +10,7 @@ The gateways also held a whole step's queries until one departure, just before t
 **Fix.** The gateway sends a moved node the batches that it lacks answers to. The agent stages those that are new, sends the answers that its outboxes still have, and calls the rest missed.
 A query that has time for one boundary but not for two leaves early. A station that was only silent restarts nothing. [The design](../repeating-answers.md) has the options.
 
-The same four freezes then failed no query.
+The same four freezes then failed 0, 0, 52 and 3 queries of about 9,800, in four runs. The last two had other changes too, and a machine with a load of 30 to 50. The run with 52 is over the finder's limit of 40, and was not traced. Most of its failures had been asked 1 to 2 s before a freeze.
 
 **Test.** `tests/simulator/test_moves.py`, of which four cases failed before, and the outbox's tests in `tests/frames/test_board.py`.
 

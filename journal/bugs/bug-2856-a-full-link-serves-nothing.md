@@ -20,7 +20,7 @@ Stopping the streams failed because news of the queue comes a second late, and t
 In the simulator, with no gather and links that carry half of the load, the gateway served none after 10 s. It now serves 32 to 47%.
 
 **What the fix broke.** Another model found that half a second of other traffic toward a gateway then refused 23 and 36 of a lone client's 40 probes, for as long as it lasted.
-So a delay now counts as usual whenever the stations send under 512 kB a second, and all 40 are answered. Letting the usual delay creep up by 50 ms a second failed, since it also forgave the answers' own queue. The runs above came before that change.
+So a delay now counts as usual whenever the stations send under 512 kB a second, and all 40 are answered. Letting the usual delay creep up by 50 ms a second failed, since it also forgave the answers' own queue. The runs above came before that change, and one after it served 81% and gathered 69 MB.
 
 **What is left.** That is still short of 99%, since the limit is found only by overshooting it. With 80 nodes on two cores one run served 55%, where two had served 47 and 6% before.
 That was not traced. Each node's part is then only a few reads long, and a new stream's first window passes whatever the limit is.
