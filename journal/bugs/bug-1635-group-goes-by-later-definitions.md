@@ -8,7 +8,7 @@ A model found it as a tester. One client defined `zone`, sent a group with `wher
 
 **Fix.** A command is checked against only those of its own client's waiting definitions that have lower numbers.
 
-**What failed, and what is left.** Holding a client's later commands behind the group would also have cured this case, but not that of a copy which is sent again. It was not built.
+**What failed, and what is left.** Holding a client's later commands behind the group would also have cured this case, but not that of a copy which is sent again. It was built later, for [bug 3000](bug-3000-long-groups-overtake-each-other.md).
 
 **Test.** `races/test_large_requests.py::test_a_long_group_goes_by_the_definitions_that_its_client_made_before_it`. The tester's script passes too.
 

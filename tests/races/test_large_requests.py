@@ -11,9 +11,11 @@ import pytest
 from livesteer import BadRequest
 from livesteer.client import branches
 from livesteer.front import text
+from livesteer.gateway import intake
 from livesteer.gateway.bodies import BodyEncoder
+from livesteer.gateway.caller import Caller
 from livesteer.log.footprints import Search
-from livesteer.model.entries import CANCEL, Command, Entry, chain
+from livesteer.model.entries import CANCEL, GROUP, Command, Entry, chain
 from livesteer.model.monitors import Monitors
 from livesteer.rank.log import ledger
 from livesteer.views import batch
@@ -170,3 +172,30 @@ def test_a_query_that_others_crowd_out_of_a_nodes_message_is_asked_again(boot, m
     world = boot(lane="boundary", nodes=1, ranks=1, stations=1)
     assert all(it.complete for it in world.user("ann").call(ask))
     assert world.roles["gateway0"].counters["queries_retried"]
+
+
+def test_a_clients_long_groups_keep_their_order_and_are_checked_once(boot):
+    world, looks, sizes = boot(), [], [40, 30, 20, 1]
+
+    async def send(run):
+        return [it.index for it in await asyncio.gather(*[run.command_all(polygons(it, 30)) for it in sizes])]
+
+    with watch(BodyEncoder, "_for_object", before=lambda *_: looks.append(1)):
+        assert world.user("ann").ready().call(send) == [1, 2, 3, 4]
+    assert len(looks) == sum(sizes) and not world.roles["gateway0"].counters["commands_refused"]
+
+
+def test_only_so_many_commands_wait_behind_a_long_group_and_no_other_clients_do(boot, monkeypatch):
+    world, submitted, answers = boot(), [], []
+    world.user("ann").ready()
+    gateway, caller = world.roles["gateway0"], Caller("ann", True)
+    gateway.commands.submit = lambda _, request, respond: submitted.append((request.client, request.seq))
+    monkeypatch.setattr(intake, "HELD_MAX", 3)
+    group = {"commands": [{"object": name, "command": how, "args": args} for name, how, args in polygons(40, 30)]}
+    requests = [api.Submit(1, "a", 0, 1, "", GROUP, group)]
+    requests += [api.Submit(seq, client, 0, seq, "", "pause") for client, seq in zip("aaab", (2, 3, 4, 1), strict=True)]
+
+    world.processes["gateway0"].call_soon(lambda: [gateway.handle(caller, it, answers.append) for it in requests])
+    world.run(1)
+    assert submitted == [("b", 1), ("a", 1), ("a", 2), ("a", 3)]
+    assert [(it.id, it.code, it.final) for it in answers] == [(4, "overloaded", False)]

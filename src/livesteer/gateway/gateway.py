@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -26,6 +26,7 @@ from livesteer.gateway.flight import Flight
 from livesteer.gateway.forwarded_writes import ForwardedWrites
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.history import active, read_history
+from livesteer.gateway.intake import Intake, Preparation
 from livesteer.gateway.kept import KeptMaps
 from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.past import defining
@@ -106,6 +107,7 @@ class Gateway:
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
         self._tickets = Tickets(cluster, log, self.recorder)
         self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
+        self._intake = Intake(self.commands, self.spawn, _unforeseen)
         self._feed = LogFeed(log, self.recorder, self.spawn)
         self._own_feed = OwnFeed(self._feed, self._step_batcher.take_along)
         self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder, self._ask_nodes)
@@ -164,24 +166,7 @@ class Gateway:
                 self.spawn(self._serve(caller, request, respond, timeout_s))
             elif type(request) is api.Submit:
                 respond = partial(self._note_ack, caller, self._loop.time(), respond)
-                run_state = self.run_state
-                if (
-                    claims.is_unheard(run_state, request.seen)
-                    and run_state.heard
-                    and not (request.void or self.log.sealed)
-                ):
-                    self.spawn(
-                        self._submit_after(
-                            claims.hear_out(run_state, self.tallies, request.seen), caller, request, respond
-                        )
-                    )
-                elif caller.can_steer and defining.wants_trial(run_state, request):
-                    trial = defining.time_view(run_state, self.queries.submit, caller, request)
-                    self.spawn(self._submit_after(trial, caller, request, respond))
-                elif caller.can_steer and self.commands.bodies.is_long_group(request):
-                    self.spawn(self._submit_after(self.commands.bodies.check_ahead(request), caller, request, respond))
-                else:
-                    self.commands.submit(caller, request, respond)
+                self._intake.submit(caller, request, respond, self._preparation(caller, request))
             else:
                 self.spawn(self._serve(caller, request, respond, timeout_s))
         except SteeringError as error:
@@ -396,16 +381,14 @@ class Gateway:
             for child in self.children.by_name.values():
                 child.link.send(settings)
 
-    async def _submit_after(
-        self, first: Awaitable[str | None], caller: Caller, request: api.Submit, respond: Respond
-    ) -> None:
-        try:
-            objection = await first
-            self.commands.submit(caller, request, respond, objection)
-        except SteeringError as error:
-            respond(api.Failure.of(request.id, error))
-        except Exception as error:
-            respond(_unforeseen(request, error))
+    def _preparation(self, caller: Caller, request: api.Submit) -> Preparation | None:
+        """What must be found out from the nodes before the command can be checked."""
+        run_state = self.run_state
+        if claims.is_unheard(run_state, request.seen) and run_state.heard and not (request.void or self.log.sealed):
+            return claims.hear_out(run_state, self.tallies, request.seen)
+        if caller.can_steer and defining.wants_trial(run_state, request):
+            return defining.time_view(run_state, self.queries.submit, caller, request)
+        return None
 
     async def _serve(self, caller: Caller, request: Any, respond: Respond, timeout_s: float) -> None:
         try:
