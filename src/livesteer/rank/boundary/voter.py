@@ -360,6 +360,8 @@ class Voter(Votes):
             writer.floats[WORK_S] = self._sensor.take_work_s()
             if (node := self._node) and self._accounts.is_calm:
                 node.give_way()
+                if writer.mailbox.removed:  # The agent's calls now go to a board that only a settling finds.
+                    self._calls = -1  # No board has this count, so the next ballot asks for one.
                 if node.speaks:
                     step, time = int(writer.floats[SHOWN]) - 1, writer.floats[SHOWN + 1]
                     node.board.write_state(step, time, *node.board.read_state()[2:])
