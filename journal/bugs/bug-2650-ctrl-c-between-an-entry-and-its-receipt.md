@@ -9,11 +9,13 @@ A model found it by sending SIGINT at random to a solver that caught `KeyboardIn
 **Fix.** An interrupt either leaves the books whole, or ends the attempt.
 
 - Commands that share a vote, which are nearly all in `end_step`, survive one at any point. A write is listed before it is made, and unlisted after it is put back. Receipts leave their list last. An entry, its receipt and its effects move together, in C that runs no Python.
-- Any other batch that `KeyboardInterrupt` or `SystemExit` breaks off ends the attempt, as a divergence does. Later steps and checkpoints raise, and a resume applies its commands once. One that comes within a handler or a write fails that command, as before.
+- Any other batch that an exception breaks off ends the attempt, as a divergence does. Later steps and checkpoints raise, and a resume applies its commands once. One that comes within a handler or a write fails that command, as before.
+
+**What failed.** At first only `KeyboardInterrupt` and `SystemExit` ended the attempt. An ordinary exception from a signal's handler, such as a timeout, then still left a command with no receipt, written or not. The third test showed that.
 
 **What was not chosen.** Blocking signals in the main thread fails, since another thread then takes the signal and Python still runs the handler. Swapping the handler takes two system calls for each of three sections of a step, covers only the signals that are named, and would put off a Ctrl-C that is meant to end a pause.
 
-**What is left.** The solver loses the dt and the effects that the broken call would have returned. An ordinary exception that a signal's handler raises, such as a timeout, doesn't end the attempt when it breaks off a batch of the second kind. On several ranks, one that leaves a collective call can't go on in any case.
+**What is left.** The solver loses the dt and the effects that the broken call would have returned. On several ranks, one that leaves a collective call can't go on in any case.
 
 **Test.** `tests/rank/commands/test_interrupts.py` interrupts a step at each of its calls in turn. Its first test failed before. With the fix, the finder's two scripts passed 4 runs of 4 and 2 of 2.
 

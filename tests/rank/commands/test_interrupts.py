@@ -21,24 +21,30 @@ WHOLE = (0, 0, 4, 4)
 ADD, MISS = write("add", "bed", 1.0, WHOLE), write("add", "bed", 1.0, (4, 0, 8, 4))
 
 
+class Late(Exception):
+    """What a solver's handler of SIGALRM might raise."""
+
+
 @contextmanager
-def interrupted_at(calls):
+def interrupted_at(calls, error):
     """Python runs a signal's handler as a function begins, or as a built-in one returns."""
     left = count(calls, -1)
 
     def interrupt(frame, event, _):
         if event in ("call", "c_return") and "/livesteer/rank/" in frame.f_code.co_filename and not next(left):
-            raise KeyboardInterrupt
+            raise error
 
     sys.setprofile(interrupt)
     try:
         yield
-        assert next(left) >= 0, "the interrupt was swallowed"
+        if next(left) < 0:
+            assert issubclass(error, Exception), "the interrupt was swallowed"
+            raise error  # It was taken for the command's own, and there are more calls to try.
     finally:
         sys.setprofile(None)
 
 
-def outcome_of(folder, commands, calls):
+def outcome_of(folder, commands, calls, error):
     """What the cells and the receipts end as, or the refusal. None if the step has had fewer calls than that."""
     cluster = Cluster("run", "", [], [], [], shm_dir=str(folder))
     steering = Steering(Alone(), AttemptStart(Script("run"), None, 1, cluster), LogSource(None, None), "n")
@@ -60,7 +66,7 @@ def outcome_of(folder, commands, calls):
     advance(1)
     assert steering.index == 1
     box.close()
-    with suppress(KeyboardInterrupt), interrupted_at(calls):
+    with suppress(error), interrupted_at(calls, error):
         advance(1)
         return None
     try:
@@ -74,11 +80,11 @@ def outcome_of(folder, commands, calls):
     return water["bed"].mean(), rings.newest[ENTRIES], *fates
 
 
-def all_outcomes(tmp_path, commands):
+def all_outcomes(tmp_path, commands, error=KeyboardInterrupt):
     outcomes = set()
     for calls in count():
         (folder := tmp_path / str(calls)).mkdir()
-        if (outcome := outcome_of(folder, commands, calls)) is None:
+        if (outcome := outcome_of(folder, commands, calls, error)) is None:
             assert calls > 30
             return outcomes
         outcomes.add(outcome)
@@ -94,3 +100,9 @@ def test_any_other_command_gets_its_receipt_unless_its_batch_breaks_off_which_en
     failed = {(1.0, 2, "failed"), (2.0, 2, "failed")}
     ended = {(2.0, 2, "applied"), "a batch of commands broke off at step 6"}
     assert all_outcomes(tmp_path, [group(ADD)]) - failed == ended
+
+
+def test_an_ordinary_exception_that_breaks_off_a_batch_ends_the_attempt_too(tmp_path):
+    failed = {(1.0, 2, "failed"), (2.0, 2, "failed"), (1.0, 2, "rejected")}
+    ended = {(2.0, 2, "applied"), "a batch of commands broke off at step 6"}
+    assert all_outcomes(tmp_path, [group(ADD)], Late) - failed == ended

@@ -670,7 +670,7 @@ class Commands:
         self.applying = True
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
-        except (KeyboardInterrupt, SystemExit):  # One that a handler raises is held, and doesn't come here.
+        except BaseException:  # A signal's handler may raise anything. What a command's handler raises is held instead.
             if is_fragile:
                 why = f"a batch of commands broke off at step {self.step}, so resume from a checkpoint"
                 self._outcomes.diverged = self._outcomes.diverged or why
