@@ -19,7 +19,7 @@ job that gets SIGTERM while it catches up would move every later command, change
 checkpoint.
 
 **A second fix.** I had thought that a command which has reached no node is out of closing's reach. But the default log is a file, usually in the run's folder. So rank 0 now reads a private
-copy for 1 s at most, and applies the entries that a mark shows to be durable, unless another attempt has begun. `test_closing_applies_what_only_a_frozen_gateways_log_file_has`, in
+copy for 1 s at most ([now 3 s](bug-3002-closing-gives-a-slow-disk-one-second.md)), and applies the entries that a mark shows to be durable, unless another attempt has begun. `test_closing_applies_what_only_a_frozen_gateways_log_file_has`, in
 `tests/rank/log/test_endings.py`, failed before and passes.
 
 **A third fix.** Rank 0 reads etcd in the same way, back from the newest mark, for 3 s at most. That test's `etcd` case, with both gateways frozen, failed before and passes.

@@ -16,8 +16,10 @@ import pytest
 import livesteer
 from livesteer import Field, Param, UsageError
 from livesteer.launch import LocalCluster
+from livesteer.rank.log.run_folder import RunFolder
 from livesteer.wire import bulk
 from tests.log.members import etcd_pid
+from tests.simulator.seams import watch
 from tests.support import wait_until
 from tests.support.rank.log.endings import step
 from tests.support.rank.misuse import MESH
@@ -179,6 +181,22 @@ def test_closing_takes_a_large_array_from_a_frozen_gateways_folder(cluster, free
         for name in ("agent0", *gateways):
             cluster.signal(name, signal.SIGCONT)
         assert (forcing["rain"].sum(), forcing["gain"]) == ((100_000, 4) if kept else (0, 3))
+
+
+def test_closing_waits_for_a_disk_that_stalls_for_a_second(cluster, freezing_the_agent):
+    steering = attach(cluster)
+    knobs = steering.parameters("knobs", gain=Param(1.0))
+    with connect(cluster, steering) as run:
+        run["knobs"].set(gain=2)
+        wait_until(lambda: step(steering) or steering.index)
+        with freezing_the_agent(cluster):
+            run["knobs"].set(gain=3)
+        cluster.signal("gateway0", signal.SIGSTOP)
+        with watch(RunFolder, "_in_sqlite", before=lambda *_: time.sleep(1.1)):
+            steering.close()
+        for name in ("agent0", "gateway0"):
+            cluster.signal(name, signal.SIGCONT)
+        assert knobs["gain"] == 3
 
 
 @pytest.mark.parametrize("arrays", [1, 12])

@@ -23,7 +23,7 @@ from livesteer.wire import blobs
 
 T = TypeVar("T")
 Rows = Generator[tuple[int, bytes], None, None]  # positions and records, back from a mark
-_SQLITE_S, _ETCD_S, _ARRAYS_S = 1.0, 3.0, 1.0
+_LOG_S, _ARRAYS_S = 3.0, 1.0
 COPIED_BYTES_PER_S = 20e6  # closing counts only the time by which arrays come slower than this
 
 
@@ -49,7 +49,7 @@ class RunFolder:
                         break
             return entries if entries and entries[0].hash == chain(digest, entries[0].body) else []
 
-        return self._within(_ETCD_S if self._cluster.log.endpoints else _SQLITE_S, read) or []
+        return self._within(_LOG_S, read) or []
 
     def array(self, blob: Blob) -> bytes | None:
         """From a gateway's data folder. All arrays share one allowance, and each adds its time for copying."""
