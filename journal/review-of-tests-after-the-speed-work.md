@@ -2,7 +2,7 @@
 
 These verdicts are model-labelled. They were checked by a model that did not write the changes.
 
-The speed work moved much of a step's end into C and changed when messages travel, so existing tests had to follow. This page asks of each whether it is as strict as at 5ebbc003. The list is `git diff 5ebbc003 --diff-filter=MDR -- tests faults bench/stage/episodes.py`. Nothing in `faults/` changed.
+The speed work moved much of a step's end into C and changed when messages travel, so existing tests had to follow. This page asks of each whether it is as strict as at 5ebbc003. The list is `git diff 5ebbc003 --diff-filter=MDR -- tests faults bench/stage/episodes.py`. It was last read at 8aaa8ac7. Nothing in `faults/` changed.
 
 ## Tests that had become weaker
 
@@ -65,6 +65,7 @@ A count compares the calls of a hook at 5ebbc003 and now. A plant is a bug that 
 | `bench/test_stage.py`, `bulk/test_pacing.py`, `launch/test_taking_over.py`, `model/test_memory_limits.py` | Each has one more check | Stricter |
 | `test_known_issues.py` | Bug 1035 has left the list of those with no test | Stricter |
 | `bench/test_turns.py`, `front/fake.py`, `overload/model.py`, `tree/test_step_batcher.py` | Stand-ins have new attributes | The same |
+| `rank/commands/test_interrupts.py`, itself new | Its helpers take the exception to raise | The same, by reading. A swallowed `KeyboardInterrupt` still fails |
 | `wire/test_resending.py` | A skip became a fixture | The same |
 | `wire/protocols.json` | Protocol 10 has a new fingerprint | It is unreleased, and the others are untouched |
 
