@@ -38,7 +38,7 @@ A count compares the calls of a hook at 5ebbc003 and now. A plant is a bug that 
 | `races/test_short_way.py` | It spies on `walk`, in place of `end_plainly` | As strict. 45,857 calls, against 43,672, and it still demands a step that ends in both ways |
 | `races/test_batches_of_writes.py`, `together` | `decide` has other arguments | As strict. 32 calls in both |
 | `races/test_carry.py`, three tests, and `frontiers` in `test_delivery.py` | They reduce `Ballot.words` | As strict, by reading. The inputs and assertions are the same |
-| `simulator/test_seeds.py`, three plants | They follow the new layout | As strict. The zeroed words are still the counts of applied commands and the hashes. All 12 plants are caught |
+| `simulator/test_seeds.py`, four plants | They follow the new layout and arguments | As strict. The zeroed words are still the counts of applied commands and the hashes. All 12 plants are caught |
 | `simulator/test_closed_form.py`, two undone rules | They patch the renamed methods | As strict. All six are caught |
 | `races/test_expensive_commands.py`, a dead run's allowance | It waits up to 1 s more for the commands to apply, and compares with the log's head at the kill | The old set-up was wrong, since it assumed what it had not waited for. As strict: a plant that forgives no work is caught |
 | `races/test_large_requests.py`, finding a cancellation | It empties the backlog, in place of a spy on a function that is gone | As strict. A planted scan of the backlog is caught |
