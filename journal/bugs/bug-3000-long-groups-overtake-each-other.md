@@ -12,6 +12,6 @@ A model found it as a tester. A client sent 40 groups at once, of 41 down to 2 p
 
 **Test.** `races/test_large_requests.py::test_a_clients_long_groups_keep_their_order_and_are_checked_once` saw 112 checks of 91 commands before. The next test covers the bound and other clients. With the finder's script, the log now turns none away.
 
-**What is left.** In one run of that script on an overloaded machine, the budget let 34 groups in before the timeout, and the other 6 were plainly refused. Sent shortest first, all 40 were acked in 6 s.
+**What is left.** In three runs of that script on a busy machine, the budget let 34, 30 and 40 groups in before the timeout of 10 s. The others were plainly refused, and none was in doubt. Release 0.3.0 had acked all 40 in 8 to 9 s, but was not run beside these. Sent shortest first, all 40 were acked in 6 s.
 
 **Cost.** One look in a dictionary for each command. A held command waits for its predecessor's check, without which it could not have been logged.
