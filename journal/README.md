@@ -86,6 +86,8 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [The solver keeps its pages, and readers move](registered-memory.md)
 - [What the solver has shown is forgotten in one place](forgetting-in-one-place.md)
 - [One set of flags says what a boundary must do](one-set-of-flags.md)
+- [What queries cost a rank that is one of thousands](answers-among-thousands.md)
+- [The native step](native-step.md)
 
 ## The budget
 
@@ -103,6 +105,8 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Testing the budget on modelled cores](simulated-cores.md)
 - [The measured budget on real links](budget-on-real-links.md)
 - [Spreading an agent over its ranks' cores](budget-roving.md)
+- [Settling the accounts rarely](calm-periods.md)
+- [A true status where some host always stalls](stalls-at-scale.md)
 
 ## The tree, and scale
 
@@ -116,6 +120,9 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Who keeps the list of objects](object-list.md)
 - [One message each way for a node and step](one-message-a-step.md)
 - [A step's bytes, and the stations that they pass](bursts-and-stations.md)
+- [A cheaper agent: fewer wakes, with faults noticed as soon](idle-agent.md)
+- [What steering costs on 240 machines](quarter-after-the-speed-work.md)
+- [Repeating a boundary's answers after a move](repeating-answers.md)
 
 ## Solvers and their meshes
 
@@ -189,6 +196,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Options that only made corner cases](fewer-options.md)
 - [One exact way to write through a setter](one-way-through-a-setter.md)
 - [A write's loss is measured](measured-losses.md)
+- [What commands cost a rank that they barely touch](cold-commands.md)
 
 ## The log and resuming
 
@@ -344,6 +352,7 @@ The [glossary](../docs/glossary.md) has today's terms. Many entries were written
 - [Seeded tests that pass or fail with the length of a message](seeds-at-their-margins.md)
 - [Comparing each kind of solver with its plain twin](twins-of-steered-solvers.md)
 - [The tests that changed since release 0.3.0](review-tests-of-0.4.md)
+- [Review of the tests that changed with the speed work](review-of-tests-after-the-speed-work.md)
 
 ## Saltmarsh
 

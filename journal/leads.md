@@ -91,3 +91,12 @@ etcd 3.6, real NFS, Slurm on several machines, Firefox and Safari. The simulator
 ## Shown once, with no bug page or test yet
 
 - A gateway that was stopped again and again logged one `RuntimeError` in `LogServer.serve`. The resume succeeded.
+
+## From the speed work
+
+- On 240 machines the run rested in a seventh of its steps at a status of 3.7%, and frames were still charged after a gather. See [that run](quarter-after-the-speed-work.md#what-stands-in-the-way).
+- `test_closing_takes_a_large_array_from_a_frozen_gateways_folder` failed once at a load of 60 on 32 cores, with three acked commands unapplied. Closing has had longer to read the log since, but the cause was not shown.
+- One large write took three ranks 10 to 29 ms, where 0.3.0 took 3 to 4. It was seen in two runs, and not traced.
+- Memory grew by about seven blocks for each command in a rank, with no plateau in a short run. The bounded history of receipts may explain it.
+- The median confirmation rose from 1.4 to 1.6 s at steps of 0.9 s when agents began to wake less.
+- By reading, a client's copy of the gap between answers goes stale after it logs in.

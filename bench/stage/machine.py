@@ -85,6 +85,7 @@ class Machine:
         run = self._data / "run"
         own = {"LIVESTEER_DIR": str(run), "LIVESTEER_NODE": self.host, "SALTMARSH_TOKEN": self._token.hex()}
         own |= {tree.TOKEN_NAME: self.script.bare_token, marks.FOLDER_NAME: str(self._data / "timeline")}
+        own["XDG_STATE_HOME"] = str(self._data / "state")  # An earlier run's witness would find this log rolled back.
         with (self._out / f"{role}.log").open("a") as log:
             command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m", *words]
             self._started[role] = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | own)

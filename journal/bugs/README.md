@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, those from 700 came from testing release cdf9a99a, and those from 1600 from testing 0.3.0. Fixes were tested too, and caused
-some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impossible, 5 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 1,104: 1,005 fixed, 63 partly fixed, 15 open, 16 shown to be impossible, 5 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -80,6 +80,7 @@ some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impo
 | [1525](bug-1525-dear-record-is-thinned-late.md) | tried and failed | A record that makes uneven ranks meet is thinned only after 15 to 30 s |
 | [1540](bug-1540-acked-handlers-wait-for-spaced-batches.md) | partly fixed | Acked handlers wait long once batches come seconds apart |
 | [1541](bug-1541-untimed-reactions-refuse-timetables.md) | open | A cheap reaction that has never run gets ordinary schedules rejected |
+| [1637](bug-1637-stalls-as-long-as-the-slack-are-charged.md) | open | Stalls that are as long as the slack are charged to steering |
 | [1707](bug-1707-proposal-that-mends-the-state.md) | open | A proposal that changes the state can make a replay differ |
 | [1710](bug-1710-calls-that-rank-0-lacks.md) | open | A checkpoint lacks the queued calls of an object that rank 0 has not declared |
 | [1713](bug-1713-drifting-ranks-rest-through-longer-steps.md) | open | Uneven ranks with no reduction can't end their rests early |
@@ -90,9 +91,7 @@ some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impo
 | [1868](bug-1868-input-that-acts-later.md) | open | A branch from the beginning is not refused for an input that acts only after its first step |
 | [1912](bug-1912-bmi-marks-written-back.md) | partly fixed | Any write to a BMI field wrote `get_value`'s marks into the model |
 | [1925](bug-1925-end-broadcasts-without-room.md) | partly fixed | The run's end gave every rank a large array with no look at the memory limit |
-| [1959](bug-1959-a-tracks-oldest-maps-are-written-over.md) | open | A track's maps are written over after 1,024 multiples |
 | [1961](bug-1961-clocks-that-differ-lose-a-map-by-time.md) | open | Ranks whose clocks differ can lose a map by time |
-| [1962](bug-1962-closing-with-no-room-loses-a-lent-field.md) | open | With no room for a copy, `close()` loses a lent field from the last step |
 | [2004](bug-2004-console-misleads-in-small-ways.md) | partly fixed | The console left several things to be misread |
 | [2006](bug-2006-missing-point-empties-a-record.md) | partly fixed | A record of listed points kept nothing while one was missing |
 | [2055](bug-2055-hooks-see-the-last-steps-diagnostics.md) | partly fixed | Hooks that use what the proposal works out see the last step's values |
@@ -101,14 +100,12 @@ some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impo
 | [2101](bug-2101-finished-forcing-is-listed-after-a-restart.md) | partly fixed | A gateway that had just started listed a finished forcing as active |
 | [2203](bug-2203-branch-keeps-applied.md) | partly fixed | In a what-if, a write that now lost a sixth stayed `applied` |
 | [2204](bug-2204-edge-over-land.md) | partly fixed | An array whose edge lay over land was `partial` |
-| [2245](bug-2245-waiting-maps-need-shared-memory.md) | open | Maps on the nodes' disk wait for a resume once shared memory is gone |
-| [2280](bug-2280-bmi-branch-misreads-swapped-arrays.md) | partly fixed | A BMI branch misread big-endian arrays |
 | [2283](bug-2283-bmi-write-skips-set-value.md) | partly fixed | A write to a BMI field skipped the model's `set_value` |
 | [2304](bug-2304-lost-gateway-refuses-newcomers.md) | open | Once a gateway is lost, a hung or dead run refuses HTTP users who have seen nothing |
 | [2320](bug-2320-sound-reaction-is-failed.md) | partly fixed | A sound reaction that ends with the old values fails its command |
 | [2321](bug-2321-six-steps-at-a-cadence-of-three.md) | open | At a cadence of three, a command can apply six steps after its ack |
-| [2500](bug-2500-restart-hides-a-hung-run.md) | partly fixed | A restart hid a hung run for a minute |
-| [2501](bug-2501-branch-copies-half-a-checkpoint.md) | open | A branch can start from a checkpoint that is half pruned |
+| [2501](bug-2501-branch-copies-half-a-checkpoint.md) | partly fixed | A branch could start from a checkpoint that was half pruned |
+| [2906](bug-2906-flood-serves-fewer-than-fit.md) | open | Where boundaries have a great fixed cost, a flood has fewer queries served than fit |
 
 ## Fixed
 
@@ -942,6 +939,9 @@ some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impo
 | [1631](bug-1631-hook-undoes-a-handlers-edit.md) | fixed | `on_access` undid a handler's edit, which was `applied` |
 | [1632](bug-1632-a-dropped-rank-is-never-collected.md) | fixed | A rank that is dropped is never collected |
 | [1633](bug-1633-refusals-lengthen-a-resumes-wait.md) | fixed | Prompt refusals made a resume wait half a minute for a dead gateway |
+| [1634](bug-1634-test-loses-the-wrong-ack.md) | fixed | A console test lost a subscription's ack in place of the command's |
+| [1635](bug-1635-group-goes-by-later-definitions.md) | fixed | A long group was written by a definition that its client made after it |
+| [1636](bug-1636-a-stages-second-run-finds-its-log-rolled-back.md) | fixed | A stage's second run found its log rolled back |
 | [1700](bug-1700-shrinking-field-makes-replies-stale.md) | fixed | A reply named a new step, and held values up to 11 steps old |
 | [1701](bug-1701-write-after-a-regrid-lands-on-another-patch.md) | fixed | After a reaction had regridded, a write landed on another patch |
 | [1702](bug-1702-last-step-keeps-the-old-layout.md) | fixed | The run's last step was kept with the layout from before its `apply` |
@@ -1032,7 +1032,9 @@ some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impo
 | [1954](bug-1954-run-ends-while-its-gateway-is-down.md) | fixed | Outcomes and the last step died with rank 0 |
 | [1955](bug-1955-last-kept-is-older-than-a-plain-read.md) | fixed | `last_kept` gave an older track than a plain read |
 | [1956](bug-1956-log-forgets-where-attempts-began.md) | fixed | The log forgot where its oldest attempts began |
+| [1959](bug-1959-a-tracks-oldest-maps-are-written-over.md) | fixed | A track's maps were written over after 1,024 multiples |
 | [1960](bug-1960-cut-short-map-of-format-5-looks-whole.md) | fixed | A map that release 0.2.0 had cut short looked whole |
+| [1962](bug-1962-closing-with-no-room-loses-a-lent-field.md) | fixed | With no room for a copy, `close()` lost a lent field from the last step |
 | [2000](bug-2000-named-gauges-break-every-page.md) | fixed | A record of named gauges broke every console of the run |
 | [2001](bug-2001-branch-looks-like-its-parent.md) | fixed | A branch's console and files looked just like its parent's |
 | [2002](bug-2002-levee-form-loses-its-field.md) | fixed | A levee's form lost its unit, its field and its `how` |
@@ -1058,6 +1060,7 @@ some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impo
 | [2242](bug-2242-first-row-before-the-objects.md) | fixed | A branch's first row was stored as an error |
 | [2243](bug-2243-waiting-rows-need-shared-memory.md) | fixed | Rows on the nodes' disk were not fetched once shared memory was gone |
 | [2244](bug-2244-waiting-branch-slow-at-sigterm.md) | fixed | A waiting branch took 25 s to notice SIGTERM |
+| [2245](bug-2245-waiting-maps-need-shared-memory.md) | fixed | Maps on the nodes' disk waited for a resume once shared memory was gone |
 | [2260](bug-2260-two-restores-at-once.md) | fixed | Two restores at once both succeeded, and both folders acked |
 | [2261](bug-2261-take-over-ignores-the-witness.md) | fixed | A take-over dropped commands that the witness knew of |
 | [2262](bug-2262-released-take-over-closes-itself.md) | fixed | A take-over of release 0.3.0 was closed by its own note |
@@ -1065,6 +1068,7 @@ some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impo
 | [2264](bug-2264-late-subscriber-misses-a-pause.md) | fixed | A late subscriber never saw the step of a pause |
 | [2265](bug-2265-doubt-hides-a-loss.md) | fixed | A command in doubt kept a client from hearing of a loss |
 | [2266](bug-2266-read-only-witness.md) | fixed | A read-only state folder could not be overruled |
+| [2280](bug-2280-bmi-branch-misreads-swapped-arrays.md) | fixed | A BMI branch misread big-endian arrays |
 | [2281](bug-2281-bmi-branch-joins-lazy-copies.md) | fixed | A BMI branch joined the lazy copies of a pandas table |
 | [2282](bug-2282-bmi-mapped-file-not-saved.md) | fixed | A BMI model that mapped a file could not be saved |
 | [2284](bug-2284-daemon-threads-fail-at-exit.md) | fixed | A client's daemon threads printed errors as it exited |
@@ -1073,4 +1077,42 @@ some of them. Of 1,062: 960 fixed, 64 partly fixed, 17 open, 16 shown to be impo
 | [2301](bug-2301-page-without-its-key.md) | fixed | A plain page that missed its key refused every token |
 | [2302](bug-2302-sign-outs-fill-the-cookie-header.md) | fixed | Sign-outs from about 110 runs kept every console on that host from loading |
 | [2303](bug-2303-tiles-of-a-dead-run.md) | fixed | A dead run refused its tiles, and ignored the `last_kept` that it advised |
+| [2500](bug-2500-restart-hides-a-hung-run.md) | fixed | A restart hid a hung run for a minute |
 | [2502](bug-2502-unclosed-ended-run-prints-tracebacks.md) | fixed | A script that doesn't close `livesteer.open` prints tracebacks as it exits |
+| [2650](bug-2650-ctrl-c-between-an-entry-and-its-receipt.md) | fixed | Ctrl-C in `end_step` lost outcomes, doubled a write and spoiled a checkpoint |
+| [2700](bug-2700-spiky-polygon-sorts-twice.md) | fixed | A write through a spiky polygon held a rank twice as long as in 0.3.0 |
+| [2750](bug-2750-agent-returns-between-two-pauses.md) | fixed | An agent went back to a station that kept pausing |
+| [2800](bug-2800-slow-quick-calls-are-free.md) | fixed | A quick call that took over a millisecond was charged 50 µs |
+| [2801](bug-2801-stalls-decide-the-causes.md) | fixed | The worst rank's stalls decided what steering's time had gone on |
+| [2802](bug-2802-stalls-become-a-kinds-weight.md) | fixed | Frequent stalls became a kind's weight, and its queries were refused |
+| [2803](bug-2803-meetings-hide-their-waits.md) | fixed | The waits at a meeting were not charged if steering itself had made a rank late |
+| [2804](bug-2804-rests-count-quick-calls-twice.md) | fixed | While ranks rested, a shared core's quick calls were counted twice |
+| [2805](bug-2805-one-stall-prices-copies.md) | fixed | One stall set the price of lasting frames |
+| [2806](bug-2806-calls-in-a-proposal-are-free.md) | fixed | A compiled solver's calls from within its proposal were not charged |
+| [2807](bug-2807-cadence-ignores-recurring-stalls.md) | fixed | The cadence ignored stalls that kept lengthening the steps |
+| [2850](bug-2850-stations-hang-up-on-a-stalled-gateway.md) | fixed | Stations hung up on a gateway that had only stalled |
+| [2851](bug-2851-agents-move-when-all-stall.md) | fixed | Agents moved when all stations, or all gateways, stalled together |
+| [2852](bug-2852-one-message-holds-a-gateway.md) | fixed | At 1,000 nodes, one message of answers held a gateway for 300 ms |
+| [2853](bug-2853-a-move-restarts-the-work.md) | fixed | A station that froze near a boundary cost every waiting query that boundary |
+| [2854](bug-2854-one-missing-batch-drops-all.md) | fixed | One missing batch made a node drop all that it had staged |
+| [2855](bug-2855-copies-ignore-the-gap.md) | fixed | Clients' copies and retries ignored the gap between answers |
+| [2856](bug-2856-a-full-link-serves-nothing.md) | fixed | Once a gateway's link was full, it soon served next to nothing |
+| [2857](bug-2857-the-log-waits-behind-answers.md) | fixed | The log took 0.2 to 1.4 s to answer, though its syncs took 4 ms |
+| [2858](bug-2858-failures-booked-to-the-wrong-fault.md) | fixed | A stage booked failures to the fault before the one that caused them |
+| [2859](bug-2859-an-empty-read-stops-gathers.md) | fixed | A read that gave no bytes stopped every gather over TLS |
+| [2900](bug-2900-doubt-waits-behind-a-patient-command.md) | fixed | A command stayed in doubt for as long as an earlier one waited for the budget |
+| [2901](bug-2901-repeated-command-is-never-refused.md) | fixed | A command that was repeated over HTTP was never logged, nor finally refused |
+| [2902](bug-2902-refusals-name-false-causes.md) | fixed | Refusals named false causes |
+| [2903](bug-2903-held-query-outlives-its-deadline.md) | fixed | A query that waited for its batch outlived its deadline |
+| [2904](bug-2904-dead-gateways-share-the-expensive-rate.md) | fixed | Dead gateways kept their parts of the rate for expensive queries |
+| [2905](bug-2905-followers-die-with-their-leader.md) | fixed | Equal queries missed the ranks' answer with the one that they followed |
+| [2907](bug-2907-long-requests-hold-the-gateway.md) | fixed | Long groups, histories and lists of ids held a gateway's loop |
+| [2908](bug-2908-crowded-query-is-a-bad-request.md) | fixed | A valid query failed as a bad request when others filled a node's message |
+| [2909](bug-2909-newcomers-beside-a-runaway-are-refused.md) | fixed | Clients that asked once were refused for their token's runaway |
+| [2950](bug-2950-seal-for-a-newer-job.md) | fixed | A plain page could seal a token for a job that was newer than its socket |
+| [2951](bug-2951-token-added-in-an-old-folder.md) | fixed | `token add` succeeded in the folder of a run that had gone on elsewhere |
+| [2952](bug-2952-close-at-exit-hangs.md) | fixed | A solver that closed in its `__del__` hung as Python exited |
+| [2953](bug-2953-unclosed-reader-warns.md) | fixed | An unclosed `livesteer.open` warned at exit |
+| [3000](bug-3000-long-groups-overtake-each-other.md) | fixed | One client's long groups overtook each other |
+| [3001](bug-3001-calm-run-is-found-late.md) | fixed | A calm run was found late after shared memory was emptied |
+| [3002](bug-3002-closing-gives-a-slow-disk-one-second.md) | fixed | Closing gave a slow disk only a second |

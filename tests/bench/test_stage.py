@@ -19,12 +19,13 @@ SMALL = ["--ranks-per-node=1", "--patches-per-rank=32", "--patch-size=8", "--wor
 RUNS = ["--run=lent-shared=whole-gather:40/1", "--run=ordinary=turns-standard:40/6,faults-standard:40/8"]
 
 
-def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path):
+def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path, monkeypatch):
     net, run = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(250)}", tmp_path / "run"
     init = ["init", "--dir", run, "--nodes", f"{net}.[1-2]", "--gateway-hosts", f"{net}.3"]
     subprocess.run([sys.executable, "-m", "livesteer", *init], check=True, capture_output=True)
     stage = [sys.executable, "-m", "bench", "stage", "--dir", run, "--hosts", f"{net}.[1-3]", *SMALL, *RUNS]
     stage += ["--data", tmp_path / "data", "--faults=kill:agent:1"]
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # As on real machines, the log has a witness.
     with ExitStack() as stack:
         machines = []
         for index in range(3):

@@ -22,6 +22,14 @@ def test_the_status_is_true_and_the_load_is_served(kind, lane):
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR / 2)
 
 
+@unmet("bug 1637: stalls that are as long as the slack are charged to steering")
+def test_the_status_is_true_where_stalls_are_as_long_as_the_slack():
+    with patch("tests.simulator.stalls._LATE_S", 0.04), loaded(StallsByTurns, 12, lane="boundary") as (world, *_):
+        world.run(10)
+        stretch = measure(world, 40)
+    assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
+
+
 @unmet("bug 943: a rank that sleeps in a collective can't tell a short stop from a slow link")
 def test_short_stops_inside_commands_collectives_are_not_charged():
     with CoreWorld(Costs(), ranks_per_core=1) as world:
